@@ -12,6 +12,7 @@ use finchway_directory::{DirectoryError, Subscriber};
 use finchway_protocol::{
     hop::HopRole,
     identity::{Identity, IdentityKey},
+    reason::RefusalReason,
 };
 use finchway_storage::{DataDirectory, StorageError};
 use finchway_transport::{DataPath, listener::bind_listener, tls::Connector};
@@ -326,6 +327,10 @@ impl Proxy {
             match routing.route_request(&request) {
                 _ if self.stop_accepting.is_cancelled() => Err((socket, StreamError::ShuttingDown)),
                 None => Err((socket, StreamError::UnknownEndpoint)),
+                Some(_) if self.services.data_path.get_load().lacks_stream_memory => {
+                    self.services.data_path.count_refusal(RefusalReason::Memory);
+                    Err((socket, StreamError::ClientMemoryLimit))
+                }
                 Some((key, destination)) => {
                     let stream = self.services.data_path.create_stream(
                         socket,

@@ -1,13 +1,14 @@
-//! Accounting against `max_queue_memory`.
+//! Accounting against `max_queue_memory`. See `journal/stream-memory.md`.
 //!
-//! Memory is *used* by queues and buffers, and *reserved* by credit above the initial windows.
-//! Both are elastic: without spare memory they fall back to their initial sizes as they drain. The
-//! *state* of open circuits, links and streams is not, so the elastic part yields to it, and does so
-//! before admission refuses anything. See `journal/memory-after-bursts.md`.
+//! Queues, buffers and the credit that may fill them are *elastic*: without spare memory they fall back
+//! to their minimum sizes as they drain. The *state* of open circuits, links and streams is not, so the
+//! elastic part yields to it. As the total rises, growth stops first, then admission refuses, and only
+//! then is anything closed that still makes progress.
 
-use std::{
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
-    time::{Duration, Instant},
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use finchway_protocol::stream::{
+    ACKNOWLEDGEMENT_THRESHOLD, MIN_READ_BYTES, StreamSender, WindowMemory,
 };
 
 /// The state of an idle circuit, stream and link. A link also has a TLS session.
@@ -15,14 +16,22 @@ pub const CIRCUIT_STATE_BYTES: u64 = 4096;
 pub const STREAM_STATE_BYTES: u64 = 4096;
 pub const LINK_STATE_BYTES: u64 = 10_240;
 
-/// The rest of the limit is headroom for initial windows, which are overcommitted.
+/// The rest of the limit is headroom for minimum windows, of which only a client's are reserved.
 const MAX_ELASTIC_PERCENT: usize = 50;
 
-/// Elastic memory and state together. Admission starts to refuse at 80%.
-const MAX_TOTAL_PERCENT: usize = 70;
+/// From these totals of elastic memory and state, windows and buffers stop growing, resend buffers fall
+/// to their minimum, and new streams are refused.
+const MAX_GROWTH_PERCENT: usize = 70;
+const MAX_RESEND_PERCENT: usize = 75;
+const MAX_ADMISSION_PERCENT: usize = 80;
 
-/// Beyond this total, slow streams are closed too, so that they cannot keep admission refusing.
-const MAX_SLOW_TOTAL_PERCENT: usize = 75;
+/// What a stream holds at most for its peer without spare memory: it reads once more below one read.
+const MIN_RESEND_BUFFER_BYTES: usize = 2 * MIN_READ_BYTES;
+
+/// Base windows mostly stay unused, so they take only memory that no transfer needs. From these
+/// percentages of the elastic memory, open streams lose theirs, and new ones get none.
+const MAX_BASE_WINDOW_PERCENT: usize = 35;
+const MAX_INITIAL_WINDOW_PERCENT: usize = 50;
 
 /// Standing queues need to cover about two scheduler rounds, and no more than one full write per flow.
 /// A transfer that slows down keeps a larger queue for seconds, when new circuits may need the memory.
@@ -77,23 +86,23 @@ pub(crate) enum MemoryPressure {
     High,
 }
 
-/// The totals of all workers.
+/// The limits, and the totals of all workers.
+#[derive(Default)]
 pub(crate) struct MemoryBudget {
     limit: AtomicUsize,
+    tcp_limit: AtomicUsize,
     used: AtomicUsize,
     reserved: AtomicUsize,
+    socket: AtomicUsize,
     state: AtomicUsize,
+    stream_count: AtomicUsize,
 }
 
 impl MemoryBudget {
     pub fn new(limit: u64) -> Self {
-        let budget = Self {
-            limit: 0.into(),
-            used: 0.into(),
-            reserved: 0.into(),
-            state: 0.into(),
-        };
+        let budget = Self::default();
         budget.set_limit(limit);
+        budget.set_tcp_limit(u64::MAX);
         budget
     }
 
@@ -102,42 +111,102 @@ impl MemoryBudget {
             .store(limit.try_into().unwrap_or(usize::MAX), Relaxed);
     }
 
-    pub fn get_limit(&self) -> usize {
-        self.limit.load(Relaxed)
+    pub fn set_tcp_limit(&self, tcp_limit: u64) {
+        self.tcp_limit
+            .store(tcp_limit.try_into().unwrap_or(usize::MAX), Relaxed);
     }
 
-    pub fn get_used_bytes(&self) -> usize {
-        self.used.load(Relaxed)
+    pub fn read_totals(&self) -> MemoryTotals {
+        MemoryTotals {
+            limit: self.limit.load(Relaxed),
+            tcp_limit: self.tcp_limit.load(Relaxed),
+            used: self.used.load(Relaxed),
+            reserved: self.reserved.load(Relaxed),
+            socket: self.socket.load(Relaxed),
+            state: self.state.load(Relaxed),
+            stream_count: self.stream_count.load(Relaxed),
+        }
+    }
+}
+
+/// A copy of the [`MemoryBudget`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct MemoryTotals {
+    pub limit: usize,
+    /// The kernel's memory for TCP above which it restricts all sockets of the host.
+    tcp_limit: usize,
+    used: usize,
+    reserved: usize,
+    pub socket: usize,
+    state: usize,
+    stream_count: usize,
+}
+
+impl MemoryTotals {
+    pub fn sum_elastic_bytes(&self) -> usize {
+        self.used + self.reserved + self.socket
+    }
+
+    pub fn admits_stream(&self) -> bool {
+        self.sum_elastic_bytes() < self.compute_elastic_limit(MAX_ADMISSION_PERCENT)
+            && self.socket < self.tcp_limit / 100 * MAX_ADMISSION_PERCENT
+    }
+
+    /// Returns the elastic memory at which the total reaches `percent` of the limit.
+    ///
+    /// Idle streams can all wake at once. Their minimum resend buffers must then fit, and may take the
+    /// memory above [`MAX_ADMISSION_PERCENT`] for that.
+    fn compute_elastic_limit(&self, percent: usize) -> usize {
+        let wake_bytes = (self.stream_count * MIN_RESEND_BUFFER_BYTES)
+            .saturating_sub(self.limit / 100 * (100 - MAX_ADMISSION_PERCENT));
+        (self.limit / 100 * percent).saturating_sub(self.state.max(wake_bytes))
     }
 }
 
 /// What one channel or stream holds, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Charge {
+    /// Queues and buffers of this process.
     pub used: usize,
+    /// A channel's credit above its initial window.
     pub reserved: usize,
+    /// The kernel's buffers of a stream's socket, and the stream's credit, whose data goes there next.
+    pub socket: usize,
+    /// Counts as state.
+    pub guaranteed: usize,
     /// The part of `used` by which a channel's queue exceeds an initial window. A queue that waits
     /// for credit has none, so that a slow next hop does not stop the growth of other windows.
     pub standing: usize,
 }
 
-/// Dates the oldest byte of a buffer, to within one pass through it.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct BufferAge(Option<(Instant, u64)>);
+impl Charge {
+    pub fn sum_elastic_bytes(self) -> usize {
+        self.used + self.reserved + self.socket
+    }
+}
 
-impl BufferAge {
-    /// The buffer holds `length` bytes from `start_offset`.
-    pub fn update(&mut self, start_offset: u64, length: usize, now: Instant) {
-        if self
-            .0
-            .is_none_or(|(_, end_offset)| start_offset >= end_offset)
-        {
-            self.0 = (length > 0).then_some((now, start_offset + length as u64));
-        }
+/// Elastic memory of one kind.
+#[derive(Clone, Copy)]
+struct Pool {
+    limit: usize,
+    free_bytes: usize,
+}
+
+impl Pool {
+    fn new(limit: usize, charged_bytes: usize) -> Self {
+        let free_bytes = limit.saturating_sub(charged_bytes);
+        Self { limit, free_bytes }
     }
 
-    pub fn compute_age(self, now: Instant) -> Duration {
-        self.0.map_or(Duration::ZERO, |(since, _)| now - since)
+    /// A reader that stops keeps the whole window, so the free memory after `n` of them must fall only
+    /// as `1 / n`.
+    fn compute_share(self) -> usize {
+        let free_bytes = self.free_bytes as f64;
+        (free_bytes * free_bytes / (WINDOW_DIVISOR * self.limit as f64)) as usize
+    }
+
+    fn is_below(self, percent: usize) -> bool {
+        self.limit - self.free_bytes < self.limit / 100 * percent
     }
 }
 
@@ -145,20 +214,24 @@ impl BufferAge {
 #[derive(Default)]
 pub(crate) struct MemoryAccount {
     own: Charge,
-    published: Charge,
-    others: Charge,
-    published_state: usize,
-    limit: usize,
+    /// This worker's part of the shared totals.
+    published: MemoryTotals,
+    /// The shared totals of the latest synchronization, with this worker's charges since then.
+    totals: MemoryTotals,
     elastic_limit: usize,
-    /// Of all workers.
-    total_state: usize,
 }
 
 impl MemoryAccount {
     pub fn replace_charge(&mut self, charge: &mut Charge, new_charge: Charge) {
-        self.own.used = self.own.used - charge.used + new_charge.used;
-        self.own.reserved = self.own.reserved - charge.reserved + new_charge.reserved;
-        self.own.standing = self.own.standing - charge.standing + new_charge.standing;
+        let (own, totals) = (&mut self.own, &mut self.totals);
+        own.used = own.used - charge.used + new_charge.used;
+        own.reserved = own.reserved - charge.reserved + new_charge.reserved;
+        own.socket = own.socket - charge.socket + new_charge.socket;
+        own.guaranteed = own.guaranteed - charge.guaranteed + new_charge.guaranteed;
+        own.standing = own.standing - charge.standing + new_charge.standing;
+        totals.used = totals.used - charge.used + new_charge.used;
+        totals.reserved = totals.reserved - charge.reserved + new_charge.reserved;
+        totals.socket = totals.socket - charge.socket + new_charge.socket;
         *charge = new_charge;
     }
 
@@ -167,42 +240,95 @@ impl MemoryAccount {
         self.own
     }
 
-    /// `state_bytes` covers this worker's circuits, links and streams.
-    pub fn synchronize_with(&mut self, budget: &MemoryBudget, state_bytes: usize) {
-        let publish = |total: &AtomicUsize, own: usize, published: usize| {
-            total.fetch_add(own.wrapping_sub(published), Relaxed) - published
-        };
-        self.others.used = publish(&budget.used, self.own.used, self.published.used);
-        self.others.reserved =
-            publish(&budget.reserved, self.own.reserved, self.published.reserved);
-        let total_state = state_bytes + publish(&budget.state, state_bytes, self.published_state);
-        (self.published, self.published_state) = (self.own, state_bytes);
-        (self.limit, self.total_state) = (budget.get_limit(), total_state);
-        self.elastic_limit = (self.limit / 100 * MAX_TOTAL_PERCENT)
-            .saturating_sub(total_state)
-            .min(self.limit / 100 * MAX_ELASTIC_PERCENT);
+    /// `state_bytes` covers this worker's circuits, its links and its `stream_count` streams.
+    pub fn synchronize_with(
+        &mut self,
+        budget: &MemoryBudget,
+        state_bytes: usize,
+        stream_count: usize,
+    ) {
+        let (own, published) = (self.own, &mut self.published);
+        for (total, value, published_value) in [
+            (&budget.used, own.used, &mut published.used),
+            (&budget.reserved, own.reserved, &mut published.reserved),
+            (&budget.socket, own.socket, &mut published.socket),
+            (
+                &budget.state,
+                state_bytes + own.guaranteed,
+                &mut published.state,
+            ),
+            (
+                &budget.stream_count,
+                stream_count,
+                &mut published.stream_count,
+            ),
+        ] {
+            if value != *published_value {
+                total.fetch_add(value.wrapping_sub(*published_value), Relaxed);
+                *published_value = value;
+            }
+        }
+        self.totals = budget.read_totals();
+        self.elastic_limit = (self.totals.compute_elastic_limit(MAX_GROWTH_PERCENT))
+            .min(self.totals.limit / 100 * MAX_ELASTIC_PERCENT);
     }
 
-    /// Returns how much one window or buffer may grow now: a part of what is free.
+    /// Returns how much one queue or buffer of this process may grow now: a part of what is free.
     pub fn get_spare_bytes(&self) -> usize {
-        self.get_free_bytes() / GROWTH_DIVISOR
+        self.get_elastic_pool().free_bytes / GROWTH_DIVISOR
     }
 
-    /// As [`Self::get_spare_bytes`], for the receive window of a stream that holds `charge`. A reader that
-    /// stops keeps the whole window, so the free memory after `n` of them must fall only as `1 / n`.
+    /// As [`Self::get_spare_bytes`], for the windows of a stream that holds `charge`.
     pub fn get_spare_window_bytes(&self, charge: Charge) -> usize {
-        let free_bytes = self.get_free_bytes() as f64;
-        let limit = free_bytes * free_bytes / (WINDOW_DIVISOR * self.elastic_limit as f64);
-        (limit as usize).saturating_sub(charge.used + charge.reserved)
+        let [elastic_share, tcp_share] = self.get_window_pools().map(Pool::compute_share);
+        (elastic_share.saturating_sub(charge.sum_elastic_bytes()))
+            .min(tcp_share.saturating_sub(charge.socket))
+    }
+
+    /// Returns how many bytes `sender` may take from its socket now.
+    pub fn poll_read_size(&self, sender: &mut StreamSender) -> usize {
+        // A stream that lacks credit keeps its latest read, so one read takes no more than a share.
+        let share_bytes = self.get_elastic_pool().compute_share();
+        let mut spare_bytes = self.get_spare_bytes().min(share_bytes.max(MIN_READ_BYTES));
+        // The peer acknowledges less only lazily, unless it is asked to at the cost of more cells.
+        if sender.get_buffered_bytes() < ACKNOWLEDGEMENT_THRESHOLD as usize
+            && self.totals.sum_elastic_bytes()
+                < self.totals.compute_elastic_limit(MAX_RESEND_PERCENT)
+        {
+            spare_bytes = spare_bytes.max(MIN_READ_BYTES);
+        }
+        sender.poll_read_size(spare_bytes)
+    }
+
+    /// Returns the memory for the receive window of a stream that holds `charge`.
+    pub fn get_window_memory(&self, charge: Charge) -> WindowMemory {
+        WindowMemory {
+            max_base_bytes: self.get_base_window_limit(),
+            spare_bytes: self.get_spare_window_bytes(charge),
+        }
+    }
+
+    /// Returns the largest base window that an open stream may have.
+    pub fn get_base_window_limit(&self) -> usize {
+        self.compute_window_limit(MAX_BASE_WINDOW_PERCENT)
+    }
+
+    /// Returns the largest base window that a new stream may have.
+    pub fn get_initial_window_limit(&self) -> usize {
+        self.compute_window_limit(MAX_INITIAL_WINDOW_PERCENT)
+    }
+
+    /// Returns whether streams must reclaim the credit that their peers leave unused.
+    pub fn needs_idle_credit(&self) -> bool {
+        !self.are_windows_below(MAX_BASE_WINDOW_PERCENT)
     }
 
     /// Returns the pressure on a stream that holds `charge`. Backlogs stop growing, and then shrink,
     /// before stalled holders would be closed.
     pub fn compute_pressure(&self, charge: Charge) -> MemoryPressure {
-        let free_bytes = self.get_free_bytes();
-        if free_bytes > self.elastic_limit / 5 * 2 {
+        if self.are_windows_below(60) {
             MemoryPressure::Low
-        } else if free_bytes > self.elastic_limit / 4 || self.get_spare_window_bytes(charge) > 0 {
+        } else if self.are_windows_below(75) || self.get_spare_window_bytes(charge) > 0 {
             MemoryPressure::Moderate
         } else {
             MemoryPressure::High
@@ -211,15 +337,14 @@ impl MemoryAccount {
 
     /// Returns this worker's part of what stalled holders may keep, if all holders together exceed that.
     pub fn get_stalled_allowance(&self) -> Option<usize> {
-        let limit = self.elastic_limit / 100 * MAX_STALLED_PERCENT;
-        (self.own.used + self.others.used > limit).then(|| self.compute_own_share(limit))
-    }
-
-    /// Returns what this worker must free for the total to return to [`MAX_SLOW_TOTAL_PERCENT`].
-    pub fn get_slow_excess_bytes(&self) -> Option<usize> {
-        let limit = (self.limit / 100 * MAX_SLOW_TOTAL_PERCENT).saturating_sub(self.total_state);
-        let used = self.own.used + self.others.used;
-        (used > limit).then(|| self.compute_own_share(used - limit))
+        let pools = self.get_window_pools().into_iter();
+        let full_pools = pools.filter(|pool| !pool.is_below(MAX_STALLED_PERCENT));
+        let limit = full_pools.map(|pool| pool.limit).min()? / 100 * MAX_STALLED_PERCENT;
+        let (own_bytes, total_bytes) = (
+            self.own.sum_elastic_bytes(),
+            self.totals.sum_elastic_bytes(),
+        );
+        Some(compute_part(limit, own_bytes, total_bytes))
     }
 
     /// As [`Self::get_spare_bytes`], for a channel of a worker that sends `rate` bytes per second.
@@ -230,26 +355,44 @@ impl MemoryAccount {
         (limit.saturating_sub(self.own.standing) / GROWTH_DIVISOR).min(self.get_spare_bytes())
     }
 
-    /// Returns what this worker must free: nothing below the limit, and above it the worker's
-    /// proportional part of the way back to 90%.
+    /// Returns what this worker must free of [`Charge::used`]: nothing below the limit, and above it the
+    /// worker's proportional part of the way back to 90%. The kernel enforces limits of its own on its
+    /// buffers, and loses no data by that.
     pub fn get_excess_bytes(&self) -> usize {
-        let used = self.own.used + self.others.used;
-        if used <= self.limit {
+        let MemoryTotals { used, limit, .. } = self.totals;
+        if used <= limit {
             return 0;
         }
-        self.compute_own_share(used - self.limit / 10 * 9)
+        compute_part(used - limit / 10 * 9, self.own.used, used)
     }
 
-    fn get_free_bytes(&self) -> usize {
-        self.elastic_limit.saturating_sub(
-            self.own.used + self.own.reserved + self.others.used + self.others.reserved,
-        )
+    fn compute_window_limit(&self, percent: usize) -> usize {
+        let [elastic_pool, tcp_pool] = self.get_window_pools();
+        let free_bytes = elastic_pool.free_bytes.min(tcp_pool.free_bytes);
+        usize::from(self.are_windows_below(percent)) * free_bytes / GROWTH_DIVISOR
     }
 
-    fn compute_own_share(&self, byte_count: usize) -> usize {
-        (byte_count as u128 * self.own.used as u128 / (self.own.used + self.others.used) as u128)
-            as usize
+    fn are_windows_below(&self, percent: usize) -> bool {
+        (self.get_window_pools().iter()).all(|pool| pool.is_below(percent))
     }
+
+    /// Returns the pools that a stream's windows draw on: all elastic memory, and the kernel's for TCP.
+    fn get_window_pools(&self) -> [Pool; 2] {
+        let tcp_limit = self.totals.tcp_limit / 100 * MAX_ELASTIC_PERCENT;
+        [
+            self.get_elastic_pool(),
+            Pool::new(tcp_limit, self.totals.socket),
+        ]
+    }
+
+    fn get_elastic_pool(&self) -> Pool {
+        Pool::new(self.elastic_limit, self.totals.sum_elastic_bytes())
+    }
+}
+
+/// Returns the fraction `own_bytes / total_bytes` of `byte_count`.
+fn compute_part(byte_count: usize, own_bytes: usize, total_bytes: usize) -> usize {
+    (byte_count as u128 * own_bytes as u128 / total_bytes.max(1) as u128) as usize
 }
 
 #[cfg(test)]
@@ -259,9 +402,9 @@ mod tests {
     /// Grows one buffer for as long as there is spare memory, and returns its size in MB.
     fn grow_buffer(other_state_bytes: usize) -> usize {
         let budget = MemoryBudget::new(100_000_000);
-        MemoryAccount::default().synchronize_with(&budget, other_state_bytes);
+        MemoryAccount::default().synchronize_with(&budget, other_state_bytes, 0);
         let (mut account, mut charge) = <(MemoryAccount, Charge)>::default();
-        account.synchronize_with(&budget, 5_000_000);
+        account.synchronize_with(&budget, 5_000_000, 0);
         while let spare_bytes @ 1.. = account.get_spare_bytes() {
             let used = charge.used + spare_bytes;
             account.replace_charge(
@@ -285,11 +428,11 @@ mod tests {
     #[test]
     fn standing_queues_stop_windows_before_memory_is_short() {
         let mut account = MemoryAccount::default();
-        account.synchronize_with(&MemoryBudget::new(512 << 20), 0);
+        account.synchronize_with(&MemoryBudget::new(512 << 20), 0, 0);
         let charge = Charge {
             used: 70_000_000,
-            reserved: 0,
             standing: 60_000_000,
+            ..Charge::default()
         };
         account.replace_charge(&mut Charge::default(), charge);
         assert_eq!(account.get_spare_queue_bytes(160_000_000, 1000), 1_000_000);

@@ -36,9 +36,12 @@ pub struct Shared {
 /// The inputs of admission control.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Load {
-    /// Bytes in circuit queues and stream buffers. Windows stop growing before admission refuses.
+    /// Bytes in queues, in streams' buffers, also the kernel's, and reserved for credit. Windows stop
+    /// growing before admission refuses.
     pub queue_memory: u64,
     pub max_queue_memory: u64,
+    /// A new stream must be refused, because the open ones may need all memory, or all of `tcp_mem`.
+    pub lacks_stream_memory: bool,
     /// The smoothed lateness of the slowest worker's timer.
     pub event_loop_lag: Duration,
     /// Bytes per second written for low-rate circuits, averaged over about a second.
@@ -117,6 +120,16 @@ impl Shared {
         self.memory.set_limit(max_queue_memory);
     }
 
+    /// Sets the kernel's memory for TCP above which it restricts all sockets of the host.
+    pub fn set_tcp_memory_limit(&self, byte_count: u64) {
+        self.memory.set_tcp_limit(byte_count);
+    }
+
+    /// Returns the bytes that are in the kernel's buffers of streams, or may go there.
+    pub fn get_socket_memory(&self) -> u64 {
+        self.memory.read_totals().socket as u64
+    }
+
     /// Sets how long a far end keeps a detached stream.
     pub fn set_resume_timeout(&self, resume_timeout: Duration) {
         *self.resume_timeout.lock() = resume_timeout;
@@ -137,9 +150,11 @@ impl Shared {
     }
 
     pub fn get_load(&self) -> Load {
+        let memory = self.memory.read_totals();
         let mut load = Load {
-            queue_memory: self.memory.get_used_bytes() as u64,
-            max_queue_memory: self.memory.get_limit() as u64,
+            queue_memory: memory.sum_elastic_bytes() as u64,
+            max_queue_memory: memory.limit as u64,
+            lacks_stream_memory: !memory.admits_stream(),
             uplink_capacity: self.uplink.get_capacity(),
             ..Load::default()
         };
@@ -172,7 +187,7 @@ impl Shared {
             received_bytes: total.received_bytes,
             small_transfer_count: total.small_transfer_count,
             uplink_estimate_bytes_per_second: self.uplink.get_rate(),
-            queue_memory_bytes: self.memory.get_used_bytes() as u64,
+            queue_memory_bytes: self.memory.read_totals().sum_elastic_bytes() as u64,
             kernel_unsent_bytes: total.kernel_unsent_bytes,
         }
     }

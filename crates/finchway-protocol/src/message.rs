@@ -213,6 +213,10 @@ define_tagged_enum! {
         /// The sender's socket has failed, so it discards the receiver's data. Its own remaining data
         /// and a [`Self::Reset`] follow.
         StopSending = 9,
+        /// The sender is short of memory. The receiver returns its credit above
+        /// [`MIN_WINDOW`](crate::stream::MIN_WINDOW) once it has nothing unsent, and from now on
+        /// acknowledges small amounts promptly.
+        Reclaim = 10,
     }
 }
 

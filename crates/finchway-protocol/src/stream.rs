@@ -10,7 +10,7 @@ mod sender;
 
 use std::{collections::VecDeque, time::Duration};
 
-pub use receiver::StreamReceiver;
+pub use receiver::{StreamReceiver, WindowMemory};
 pub use sender::StreamSender;
 
 /// How long the far end keeps a detached stream while it has room, unless it is configured otherwise.
@@ -22,10 +22,15 @@ pub const MAX_UNCONFIRMED_BYTES: usize = 4 * 1024;
 /// How long the far end keeps any detached stream.
 pub const RESUME_WINDOW: Duration = Duration::from_secs(60);
 
-/// The initial window toward the far end, which also bounds optimistic data.
+/// The window that a receiver grants even without spare memory: one low-rate burst. It also bounds
+/// the data that a client sends before the far end has stated its credit.
+pub const MIN_WINDOW: u32 = 16 * 1024;
+
+/// The base window toward the far end. A receiver with enough memory grants that much in advance, and
+/// an idle sender keeps it.
 pub const UPLOAD_WINDOW: u32 = 64 * 1024;
 
-/// The initial window toward the client. A typical web object needs no acknowledgement round trip.
+/// The base window toward the client. A typical web object needs no acknowledgement round trip.
 pub const DOWNLOAD_WINDOW: u32 = 256 * 1024;
 
 /// An acknowledgement only frees the peer's memory, and alone it costs every hop a read and a write.
@@ -34,6 +39,11 @@ pub const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(10);
 
 /// From this many unacknowledged bytes, an acknowledgement does not wait for data.
 pub const ACKNOWLEDGEMENT_THRESHOLD: u64 = 48 * 1024;
+
+/// The least that a sender reads at a time: four segments, since each read may cost a window update.
+/// A sender without spare memory stops reading once it holds this much, so after its `Reclaim` this
+/// replaces [`ACKNOWLEDGEMENT_THRESHOLD`].
+pub const MIN_READ_BYTES: usize = 6 * 1024;
 
 /// Returns most of the capacity of a buffer that is less than a quarter full.
 fn shrink_buffer<T>(buffer: &mut VecDeque<T>) {

@@ -299,6 +299,7 @@ impl Channel {
                 used,
                 reserved,
                 standing,
+                ..Charge::default()
             },
         );
     }

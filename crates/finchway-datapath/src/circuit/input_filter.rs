@@ -12,8 +12,9 @@ use finchway_protocol::{
 /// A receipt, two acknowledgements, credit and a probe.
 const ANSWERS_PER_CELL: u32 = 5;
 
-/// The confirmation, the end, a repeated acknowledgement, returned credit, `StopSending` and two resets.
-const ANSWERS_PER_OPEN: u32 = 7;
+/// The confirmation, the end, a repeated acknowledgement, returned credit, `StopSending`, two resets,
+/// and a `Reclaim` each for credit and for acknowledgements.
+const ANSWERS_PER_OPEN: u32 = 9;
 
 /// A far end also probes after a stall notice, once per [`NOTICE_PROBE_INTERVAL`].
 pub(super) const UNREQUESTED_PROBE_BURST: u64 = 4;

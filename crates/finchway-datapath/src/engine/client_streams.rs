@@ -7,7 +7,7 @@ use finchway_protocol::{
     liveness::HEARTBEAT_TIMEOUT,
     message::{OpenRequest, ResumePoint, StreamId, StreamMessage, StreamToken},
     reason::{ResetReason, TeardownReason},
-    stream::UPLOAD_WINDOW,
+    stream::MIN_WINDOW,
 };
 use finchway_scheduler::priority::Backlog;
 use rand::RngExt;
@@ -278,7 +278,7 @@ impl Engine {
             stream.epoch = 0;
             let rewound = stream.sender.rewind_to(ResumePoint {
                 received_offset: 0,
-                credit_limit: UPLOAD_WINDOW.into(),
+                credit_limit: MIN_WINDOW.into(),
             });
             rewound.expect("nothing is acknowledged before the stream opens");
         }

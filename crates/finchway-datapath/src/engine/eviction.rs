@@ -4,12 +4,12 @@ use std::{cmp::Reverse, time::Duration};
 
 use finchway_protocol::{
     reason::TeardownReason,
-    stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD},
+    stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD, DOWNLOAD_WINDOW},
 };
 
 use super::Engine;
 use crate::{
-    memory::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, STREAM_STATE_BYTES},
+    memory::{CIRCUIT_STATE_BYTES, Charge, LINK_STATE_BYTES, STREAM_STATE_BYTES},
     statistics::EvictionReason,
     stream::state::Side,
     table::{ChannelKey, StreamKey},
@@ -22,8 +22,8 @@ const SMALL_HOLDING_BYTES: usize = 20 * 1024;
 /// transferred least are closed first; by age alone, a burst of new ones would evict all others.
 const NORMAL_WAIT: Duration = Duration::from_secs(3);
 
-/// Beyond the normal wait, this outlasts a teardown and a resume.
-const STALL_DELAY: Duration = Duration::from_secs(5);
+/// A channel whose oldest cell has waited this long is stalled. This outlasts a teardown and a resume.
+const CHANNEL_STALL_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Linux reopens a closed window when a sixteenth of the buffer, of up to 32 MiB, is free.
 const READER_STEP_COUNT: u64 = 16;
@@ -34,8 +34,8 @@ const MIN_READER_RATE: u64 = 4096;
 
 struct Holder {
     owner: Owner,
-    used_bytes: usize,
-    /// The age of the oldest data.
+    charge: Charge,
+    /// For how long data has waited without progress.
     wait: Duration,
     transferred_bytes: u64,
 }
@@ -46,134 +46,78 @@ enum Owner {
     FarStream(StreamKey),
 }
 
-/// What a slow stream holds. The first kind is closed first.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum HoldingKind {
-    Transfer,
-    /// As a feed has while its client is absent.
-    SmallBacklog,
-    /// Only sent bytes, too few for a prompt acknowledgement.
-    Unacknowledged,
-}
-
 impl Holder {
     /// The lowest is closed first.
     fn compute_eviction_rank(&self) -> impl Ord + use<> {
+        let is_acknowledged_lazily = (self.charge.used as u64) < 2 * ACKNOWLEDGEMENT_THRESHOLD;
+        let normal_wait = NORMAL_WAIT + ACKNOWLEDGEMENT_DELAY * u32::from(is_acknowledged_lazily);
         (
-            self.used_bytes < SMALL_HOLDING_BYTES,
-            Reverse(self.compute_excess_wait()),
+            self.charge.used < SMALL_HOLDING_BYTES,
+            Reverse(self.wait.saturating_sub(normal_wait)),
             self.transferred_bytes,
             Reverse(self.wait),
         )
     }
 
-    /// Returns how long a reader at [`MIN_READER_RATE`] may keep its window closed.
-    fn compute_progress_timeout(&self) -> Duration {
-        let buffer_bytes = self.transferred_bytes.min(MAX_READER_BUFFER_BYTES);
-        Duration::from_secs(buffer_bytes / READER_STEP_COUNT / MIN_READER_RATE)
-    }
-
-    fn is_acknowledged_lazily(&self) -> bool {
-        // `used_bytes` is a buffer's capacity, which is up to twice its content.
-        (self.used_bytes as u64) < 2 * ACKNOWLEDGEMENT_THRESHOLD
-    }
-
-    fn compute_excess_wait(&self) -> Duration {
-        self.wait.saturating_sub(
-            NORMAL_WAIT + ACKNOWLEDGEMENT_DELAY * u32::from(self.is_acknowledged_lazily()),
-        )
+    fn is_stalled(&self) -> bool {
+        match self.owner {
+            Owner::Channel(_) => self.wait >= CHANNEL_STALL_TIMEOUT,
+            // An application may stop reading for any time, and the client has acknowledged its data.
+            Owner::ClientStream(_) => false,
+            // A reader shows progress only once it has emptied a step of its buffer and a window.
+            Owner::FarStream(_) => {
+                let buffer_bytes = self.transferred_bytes.min(MAX_READER_BUFFER_BYTES);
+                let step_bytes = buffer_bytes / READER_STEP_COUNT + u64::from(DOWNLOAD_WINDOW);
+                self.wait.as_secs() >= step_bytes / MIN_READER_RATE
+            }
+        }
     }
 }
 
 impl Engine {
-    /// Above `max_queue_memory`, closes the circuits and streams whose data has waited longest.
+    /// Above `max_queue_memory`, closes the circuits and streams whose data has waited longest. Only
+    /// memory that was not reserved can lead there: initial windows of circuits, and minimum windows.
     pub(super) fn enforce_memory_limit(&mut self) {
         let excess_bytes = self.memory.get_excess_bytes();
         if excess_bytes == 0 {
             return;
         }
         let mut holders = self.collect_holders();
+        holders.retain(|holder| holder.charge.used > 0);
         holders.sort_by_cached_key(Holder::compute_eviction_rank);
-        self.close_holders(holders, excess_bytes);
+        self.close_holders(holders, excess_bytes, |charge| charge.used);
     }
 
     /// Closes the largest stalled holders, if together they keep the others' buffers from growing.
-    /// A client's applications may stop reading for any time, and it has acknowledged their data.
     pub(super) fn evict_stalled_holders(&mut self) {
         let Some(allowed_bytes) = self.memory.get_stalled_allowance() else {
             return;
         };
+        let count_bytes = |holder: &Holder| holder.charge.sum_elastic_bytes();
         let mut holders = self.collect_holders();
-        holders.retain(|holder| {
-            holder.compute_excess_wait() >= STALL_DELAY
-                && match holder.owner {
-                    Owner::Channel(_) => true,
-                    Owner::ClientStream(_) => false,
-                    Owner::FarStream(key) => {
-                        self.streams[key].compute_progress_age(self.now)
-                            >= holder.compute_progress_timeout()
-                    }
-                }
-        });
-        holders.sort_by_key(|holder| Reverse(holder.used_bytes));
-        let stalled_bytes: usize = holders.iter().map(|holder| holder.used_bytes).sum();
-        self.close_holders(holders, stalled_bytes.saturating_sub(allowed_bytes));
-        self.evict_slow_streams();
-    }
-
-    /// Closes streams with old data before admission would refuse others: by [`HoldingKind`], and then
-    /// longest without progress first.
-    fn evict_slow_streams(&mut self) {
-        let Some(excess_bytes) = self.memory.get_slow_excess_bytes() else {
-            return;
-        };
-        let compute_progress_age = |holder: &Holder| match holder.owner {
-            Owner::FarStream(key) => Some(self.streams[key].compute_progress_age(self.now)),
-            Owner::Channel(_) | Owner::ClientStream(_) => None,
-        };
-        let mut holders = self.collect_holders();
-        holders.retain(|holder| {
-            holder.used_bytes >= SMALL_HOLDING_BYTES
-                && holder.compute_excess_wait() >= STALL_DELAY
-                && compute_progress_age(holder).is_some()
-        });
-        if !holders.is_empty() {
-            holders.sort_by_key(|holder| {
-                // A low-rate stream makes little progress even while none of its data waits.
-                let age = compute_progress_age(holder).min(Some(holder.wait));
-                (self.classify_holding(holder), Reverse(age))
-            });
-            self.close_holders(holders, excess_bytes);
-        }
-    }
-
-    fn classify_holding(&self, holder: &Holder) -> HoldingKind {
-        let Owner::FarStream(key) = holder.owner else {
-            return HoldingKind::Transfer;
-        };
-        let stream = &self.streams[key];
-        if !holder.is_acknowledged_lazily() || stream.receiver.get_undelivered_bytes() > 0 {
-            HoldingKind::Transfer
-        } else if stream.sender.get_unsent_bytes() > 0 {
-            HoldingKind::SmallBacklog
-        } else {
-            HoldingKind::Unacknowledged
-        }
+        holders.retain(Holder::is_stalled);
+        holders.sort_by_key(|holder| Reverse(count_bytes(holder)));
+        let excess_bytes =
+            (holders.iter().map(count_bytes).sum::<usize>()).saturating_sub(allowed_bytes);
+        self.close_holders(holders, excess_bytes, Charge::sum_elastic_bytes);
     }
 
     pub(super) fn synchronize_memory(&mut self) {
         let state_bytes = self.statistics.circuit_count * CIRCUIT_STATE_BYTES
             + self.streams.len() as u64 * STREAM_STATE_BYTES
             + self.links.len() as u64 * LINK_STATE_BYTES;
-        self.memory
-            .synchronize_with(&self.shared.memory, state_bytes as usize);
+        (self.memory).synchronize_with(
+            &self.shared.memory,
+            state_bytes as usize,
+            self.streams.len(),
+        );
     }
 
     fn collect_holders(&self) -> Vec<Holder> {
         let channels = self.channels.iter().filter_map(|(key, channel)| {
             Some(Holder {
                 owner: Owner::Channel(key),
-                used_bytes: channel.charge.used,
+                charge: channel.charge,
                 wait: self.now - channel.queue.get_oldest_arrival()?,
                 transferred_bytes: 0,
             })
@@ -183,17 +127,19 @@ impl Engine {
                 Side::Client(_) => Owner::ClientStream(key),
                 Side::Far(_) => Owner::FarStream(key),
             },
-            used_bytes: stream.charge.used,
-            wait: stream.compute_data_age(self.now),
+            charge: stream.charge,
+            wait: stream.compute_stall_duration(self.now),
             transferred_bytes: stream.count_transferred_bytes(),
         });
-        channels
-            .chain(streams)
-            .filter(|holder| holder.used_bytes > 0)
-            .collect()
+        channels.chain(streams).collect()
     }
 
-    fn close_holders(&mut self, holders: Vec<Holder>, mut excess_bytes: usize) {
+    fn close_holders(
+        &mut self,
+        holders: Vec<Holder>,
+        mut excess_bytes: usize,
+        count_bytes: fn(Charge) -> usize,
+    ) {
         if excess_bytes > 0 {
             tracing::warn!(
                 "memory is short under max_queue_memory; closing stalled circuits and streams"
@@ -209,7 +155,7 @@ impl Engine {
                     self.evict_stream(key, EvictionReason::MemoryLimit)
                 }
             }
-            excess_bytes = excess_bytes.saturating_sub(holder.used_bytes);
+            excess_bytes = excess_bytes.saturating_sub(count_bytes(holder.charge));
         }
         self.finish_event();
         self.synchronize_memory();
@@ -231,10 +177,13 @@ mod tests {
             ("lazily acknowledged stream", 32 << 10, 3500, 1 << 30),
             ("interactive stream", 4 << 10, 20_000, 0),
         ];
-        let ranks = holders.map(|(name, used_bytes, wait_ms, transferred_bytes)| {
+        let ranks = holders.map(|(name, used, wait_ms, transferred_bytes)| {
             let holder = Holder {
                 owner: Owner::FarStream(key),
-                used_bytes,
+                charge: Charge {
+                    used,
+                    ..Charge::default()
+                },
                 wait: Duration::from_millis(wait_ms),
                 transferred_bytes,
             };

@@ -2,7 +2,7 @@
 
 use finchway_protocol::{
     frame::Demand,
-    stream::{ACKNOWLEDGEMENT_THRESHOLD, StreamSender},
+    stream::{MIN_READ_BYTES, StreamSender},
 };
 use finchway_scheduler::priority::Source;
 
@@ -15,15 +15,8 @@ use crate::{
     table::StreamKey,
 };
 
-/// Four segments. Each read may cost the uplink a window update.
-const MIN_READ_SIZE: usize = 6 * 1024;
-
 /// For a socket whose window the kernel sizes.
 const UNPACED_READ_SIZE: usize = 64 * 1024;
-
-/// Without spare memory, a stream reads nothing while its resend buffer holds this much. The
-/// peer acknowledges that amount promptly.
-const MIN_RESEND_BUFFER: usize = ACKNOWLEDGEMENT_THRESHOLD as usize;
 
 /// The time of the line that discarded input may take in each 200 ms, for all streams together.
 const DISCARD_SECONDS: f64 = 0.05;
@@ -111,11 +104,11 @@ impl Engine {
             }
         }
         while !connection.is_read_finished()
-            && let new_bytes @ 1.. = compute_read_size(sender, self.memory.get_spare_bytes())
+            && let new_bytes @ 1.. = self.memory.poll_read_size(sender)
             && let unsent_bytes = sender.get_unsent_bytes()
             && (kind.is_some()
                 || connection.input.update_deficit(unsent_bytes, now) >= UNPACED_READ_SIZE
-                || unsent_bytes < MIN_READ_SIZE)
+                || unsent_bytes < MIN_READ_BYTES)
         {
             // Only a read finds the end of the stream.
             let length = (connection.input.compute_read_length(new_bytes)).clamp(
@@ -131,7 +124,7 @@ impl Engine {
             }
             if kind.is_none() {
                 let byte_count = sender.get_unsent_bytes() - unsent_bytes;
-                let is_refilling = unsent_bytes >= MIN_READ_SIZE;
+                let is_refilling = unsent_bytes >= MIN_READ_BYTES;
                 (connection.input).record_unpaced_read(byte_count, unsent_bytes, is_refilling, now);
             }
         }
@@ -213,15 +206,4 @@ impl Engine {
 
 fn split_stream(stream: &mut StreamState) -> Option<(&mut Connection, &mut StreamSender)> {
     Some((stream.connection.as_mut()?, &mut stream.sender))
-}
-
-/// Returns how many bytes `spare_memory` admits into the resend buffer.
-fn compute_read_size(sender: &StreamSender, spare_memory: usize) -> usize {
-    let free_capacity = sender.get_free_capacity(spare_memory);
-    let guaranteed_bytes = MIN_RESEND_BUFFER.saturating_sub(sender.get_buffered_bytes());
-    if free_capacity >= MIN_READ_SIZE || guaranteed_bytes > 0 {
-        free_capacity.max(guaranteed_bytes).max(MIN_READ_SIZE)
-    } else {
-        0
-    }
 }

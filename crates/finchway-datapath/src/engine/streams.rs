@@ -140,7 +140,8 @@ impl Engine {
     }
 
     /// Takes ownership of `stream`. Returns `None` if its socket cannot be registered.
-    pub(super) fn insert_stream(&mut self, stream: Box<StreamState>) -> Option<StreamKey> {
+    pub(super) fn insert_stream(&mut self, mut stream: Box<StreamState>) -> Option<StreamKey> {
+        stream.reserve_initial_credit(&mut self.memory, self.now);
         let locator = stream.locator;
         let key = self.streams.insert(stream);
         self.shared
@@ -316,6 +317,10 @@ impl Engine {
                 return Err(ProtocolError::Unexpected("an open from the far end"));
             }
             StreamMessage::Opened(resume_point) => self.handle_opened(key, resume_point)?,
+            StreamMessage::Reclaim => {
+                stream.sender.handle_reclaim();
+                stream.receiver.handle_reclaim();
+            }
             StreamMessage::StopSending => {
                 stream.handle_ending_event(EndingEvent::StopRequested, self.now)
             }
@@ -374,7 +379,7 @@ impl Engine {
             EndingAction::Close(result) => return self.close_stream(key, result),
         }
         let stream = &mut *self.streams[key];
-        stream.update_charge(&mut self.memory, self.now);
+        stream.reserve_memory(&mut self.memory, self.now);
         if stream.has_messages()
             && let Some(attachment) = &mut stream.attachment
         {
@@ -420,6 +425,7 @@ impl Engine {
             return self.close_stream(key, Ok(()));
         }
         stream.run_timers(now);
+        stream.maintain_buffers(&self.memory, now);
         self.pace_stream_credit(key);
         self.report_blocking(key);
         self.report_stream_class(key);

@@ -16,8 +16,7 @@ use crate::{
     socket::{SocketIo, SocketOption},
 };
 
-/// The kernel's buffer for each direction of a stream's socket, outside `max_queue_memory`.
-/// Unread bytes beyond it are charged to the stream.
+/// The kernel's buffer for each direction of a stream's socket, before it grows.
 pub(crate) const KERNEL_BUFFER_BYTES: usize = 256 * 1024;
 
 /// With fewer unsent bytes, a stream is starved: it cannot fill its next cell.
@@ -85,9 +84,7 @@ impl StreamInput {
     }
 
     pub fn get_chargeable_bytes(&self) -> usize {
-        self.buffer
-            .get_unread_bytes()
-            .saturating_sub(KERNEL_BUFFER_BYTES)
+        self.buffer.get_unread_bytes()
     }
 
     pub fn set_memory_pressure(&mut self, pressure: MemoryPressure) {

@@ -1,6 +1,7 @@
 //! What a stream consists of, and which messages it has to send.
 
 mod closing;
+mod memory;
 mod timers;
 
 use std::{mem, time::Instant};
@@ -14,9 +15,10 @@ use finchway_protocol::{
 };
 
 pub(crate) use self::closing::EndingAction;
+use self::memory::BufferUsage;
 use crate::{
     history::{Event, History, StreamChange, StreamOffsets, derive_stream_name},
-    memory::{BufferAge, Charge, MemoryAccount},
+    memory::{Charge, MemoryAccount},
     stream::{
         attachment::{Attachment, AttachmentPhase},
         client_end::ClientEnd,
@@ -48,9 +50,7 @@ pub(crate) struct StreamState {
     last_acknowledged_at: Instant,
     is_acknowledgement_due: bool,
     pub charge: Charge,
-    /// Of the resend buffer and the receive buffer.
-    buffer_ages: [BufferAge; 2],
-    progress_age: BufferAge,
+    usage: BufferUsage,
 }
 
 pub(crate) enum Side {
@@ -81,11 +81,10 @@ impl StreamState {
             ending: Ending::OPEN,
             shutdown_deadline: None,
             last_progress_at: now,
-            progress_age: BufferAge::default(),
             last_acknowledged_at: now,
             is_acknowledgement_due: false,
             charge: Charge::default(),
-            buffer_ages: Default::default(),
+            usage: BufferUsage::default(),
         })
     }
 
@@ -257,20 +256,6 @@ impl StreamState {
                 .is_some_and(|connection| connection.input.get_pending_bytes() > 0)
     }
 
-    pub fn update_charge(&mut self, memory: &mut MemoryAccount, now: Instant) {
-        let charge = Charge {
-            used: self.sender.get_allocated_bytes()
-                + self.receiver.get_allocated_bytes()
-                + self
-                    .connection
-                    .as_ref()
-                    .map_or(0, |connection| connection.input.get_chargeable_bytes()),
-            reserved: self.receiver.get_reserved_bytes(now),
-            standing: 0,
-        };
-        memory.replace_charge(&mut self.charge, charge);
-    }
-
     pub fn handle_acknowledgement(
         &mut self,
         offset: u64,
@@ -293,14 +278,13 @@ impl StreamState {
         if can_deliver_data {
             byte_count = connection.write_data(self.receiver.peek_data(), limit);
         }
-        if byte_count > 0 {
-            let spare_memory = memory.get_spare_window_bytes(self.charge);
-            self.receiver
-                .record_delivered(byte_count, spare_memory, now);
-            self.last_progress_at = now;
-        }
+        self.receiver.record_delivered(byte_count);
         if !connection.has_failed() && self.receiver.take_end() {
             connection.write_end();
+        }
+        if byte_count > 0 {
+            self.record_socket_write(byte_count, memory, now);
+            self.last_progress_at = now;
         }
         byte_count
     }

@@ -1,12 +1,12 @@
-//! Streams whose reader has stopped must not slow the others.
+//! A node keeps the streams that it has admitted, and those whose reader has stopped do not slow others.
 
 use std::time::Duration;
 
 use super::{
-    application::Outcome,
+    application::{Application, Outcome},
     case::Case,
     choices::Choices,
-    network::{CLIENT, EXIT},
+    network::{CLIENT, ENDPOINT, EXIT},
     tests::run_for,
 };
 
@@ -42,7 +42,7 @@ fn time_download(case: &mut Case) -> Duration {
 }
 
 /// Returns the case, once it has checked the speed of a download beside the stalled uploads.
-fn stall_uploads(upload_count: usize) -> Case {
+fn stall_uploads(upload_count: usize, stall_duration: Duration) -> Case {
     let mut case = Case::new(&mut Choices(&[]));
     case.network.nodes[EXIT]
         .shared
@@ -62,7 +62,7 @@ fn stall_uploads(upload_count: usize) -> Case {
         });
         case.network.servers[index].1.is_reading = false;
     }
-    run_for(&mut case, Duration::from_secs(20));
+    run_for(&mut case, stall_duration);
     let duration = time_download(&mut case);
     assert!(
         duration < expected_duration * 3 / 2,
@@ -78,12 +78,13 @@ fn stall_uploads(upload_count: usize) -> Case {
 
 #[test]
 fn stalled_uploads_survive_and_slow_no_download() {
-    stall_uploads(35).check_outcomes();
+    stall_uploads(35, Duration::from_secs(20)).check_outcomes();
 }
 
 #[test]
 fn only_the_largest_of_too_many_stalled_uploads_are_reset() {
-    let case = stall_uploads(100);
+    // A slow reader of such an upload can show no progress for over 70 s.
+    let case = stall_uploads(100, Duration::from_secs(90));
     let servers = case.network.servers.iter();
     let reset_count = servers
         .filter(|(_, server)| server.outcome == Some(Outcome::Reset))
@@ -130,39 +131,160 @@ fn a_slow_reader_beyond_its_memory_share_returns_most_credit_to_its_sender() {
 }
 
 #[test]
-fn a_slow_reader_is_evicted_if_it_keeps_admission_refusing() {
+fn a_slow_reader_is_not_evicted_while_admission_refuses() {
     // The stream holds about 11 MB.
-    assert_eq!(count_slow_upload_bytes(13 << 20), None);
+    assert!(count_slow_upload_bytes(13 << 20).unwrap() > 200_000);
 }
 
-#[test]
-fn a_small_session_is_not_evicted_in_place_of_a_slow_upload() {
-    check_session_outlasts_upload(300);
+const SMALL_MEMORY: u64 = 2 << 20;
+
+fn create_case(node: usize, memory_limit: u64) -> Case {
+    let case = Case::new(&mut Choices(&[]));
+    case.network.nodes[node]
+        .shared
+        .set_memory_limit(memory_limit);
+    case
 }
 
-#[test]
-fn a_feed_with_a_backlog_is_not_evicted_in_place_of_a_slow_upload() {
-    check_session_outlasts_upload(30_000);
+fn get_application(case: &mut Case, index: usize) -> &mut Application {
+    case.client.streams[index].application.as_mut().unwrap()
 }
 
-/// The session's server writes `backlog_bytes` while the client is paused.
-fn check_session_outlasts_upload(backlog_bytes: usize) {
-    let mut case = Case::new(&mut Choices(&[]));
+/// Opens up to `max_count` streams that send nothing yet, for as long as `node` admits them.
+fn open_idle_streams(case: &mut Case, node: usize, sizes: (usize, usize), max_count: usize) {
     case.network.server_write_limit = 0;
-    for sizes in [(24 << 20, 1), (1, backlog_bytes + 700)] {
-        case.client.open_stream(&mut case.network, EXIT, sizes);
+    for _ in 0..max_count {
+        if case.network.nodes[node]
+            .shared
+            .get_load()
+            .lacks_stream_memory
+        {
+            break;
+        }
+        let index = case.client.streams.len();
+        let far_end = if node == ENDPOINT { ENDPOINT } else { EXIT };
+        case.client.open_stream(&mut case.network, far_end, sizes);
+        get_application(case, index).write_limit = 0;
+        case.run_round(usize::MAX, Duration::from_millis(1));
     }
-    run_slow_rounds(&mut case, |case| {
-        (case.network.servers.first()).is_some_and(|(_, server)| server.read_bytes > 4 << 20)
-    });
-    case.network.servers[0].1.is_reading = false;
-    run_for(&mut case, Duration::from_secs(2));
-    case.network.nodes[CLIENT].is_paused = true;
-    case.network.servers[1].1.write_limit = backlog_bytes;
-    run_for(&mut case, Duration::from_secs(25));
-    case.network.nodes[EXIT].shared.set_memory_limit(10 << 20);
-    run_for(&mut case, Duration::from_secs(5));
-    let statistics = case.network.nodes[EXIT].shared.sum_statistics();
-    assert_eq!(statistics.eviction_counts, [1, 0]);
-    assert_eq!(case.network.servers[1].1.outcome, None);
+    run_for(case, Duration::from_secs(1));
+}
+
+/// Lets every program write, and has it read only 10 kB/s for `seconds`.
+fn run_slow_readers(case: &mut Case, seconds: usize) {
+    for _ in 0..seconds {
+        let streams = case.client.streams.iter_mut();
+        let servers = case.network.servers.iter_mut().map(|(_, server)| server);
+        for program in servers.chain(streams.filter_map(|stream| stream.application.as_mut())) {
+            (program.write_limit, program.is_reading) = (usize::MAX, true);
+            program.exchange_bytes(10_000);
+            program.is_reading = false;
+        }
+        run_for(case, Duration::from_secs(1));
+    }
+}
+
+/// Fills `node` with idle streams, which then all start to transfer `sizes` to slow readers.
+fn check_admitted_streams_are_kept(node: usize, sizes: (usize, usize)) {
+    let mut case = create_case(node, SMALL_MEMORY);
+    case.network.wire_settings.capacity = 16 * 1024;
+    open_idle_streams(&mut case, node, sizes, 250);
+    let stream_count = case.client.streams.len();
+    assert!(
+        (50..250).contains(&stream_count),
+        "stream_count {stream_count}"
+    );
+    run_slow_readers(&mut case, 25);
+    assert_eq!(
+        case.network.nodes[node]
+            .shared
+            .sum_statistics()
+            .eviction_counts,
+        [0, 0]
+    );
+    for index in 0..stream_count {
+        let read_bytes =
+            get_application(&mut case, index).read_bytes + case.network.servers[index].1.read_bytes;
+        assert!(
+            read_bytes > 200_000,
+            "stream {index} moved {read_bytes} bytes"
+        );
+    }
+}
+
+#[test]
+fn a_client_keeps_the_slow_downloads_that_it_has_admitted() {
+    check_admitted_streams_are_kept(CLIENT, (1, 600_000));
+}
+
+#[test]
+fn a_client_keeps_the_slow_uploads_that_it_has_admitted() {
+    check_admitted_streams_are_kept(CLIENT, (600_000, 1));
+}
+
+#[test]
+fn an_exit_keeps_the_slow_uploads_that_it_has_admitted() {
+    check_admitted_streams_are_kept(EXIT, (600_000, 1));
+}
+
+#[test]
+fn an_endpoint_keeps_the_slow_downloads_that_it_has_admitted() {
+    check_admitted_streams_are_kept(ENDPOINT, (1, 600_000));
+}
+
+#[test]
+fn a_client_keeps_its_send_buffers_within_tcp_memory() {
+    let mut case = create_case(CLIENT, 512 << 20);
+    let shared = case.network.nodes[CLIENT].shared.clone();
+    shared.set_tcp_memory_limit(4 << 20);
+    open_idle_streams(&mut case, CLIENT, (1, 1 << 20), 50);
+    run_slow_readers(&mut case, 5);
+    // Each application has read for 4 s, and its own buffer is full.
+    let confirmed_bytes = 50 * (40_000 + case.network.wire_settings.capacity as u64);
+    let queued_bytes = shared.sum_statistics().received_bytes - confirmed_bytes;
+    assert!(queued_bytes < 4 << 20, "queued_bytes {queued_bytes}");
+    shared.set_tcp_memory_limit(1 << 20);
+    assert!(shared.get_load().lacks_stream_memory);
+}
+
+/// Returns the time from the request of the stream at `index` to the end of its answer of `byte_count`.
+fn time_answer(case: &mut Case, index: usize, byte_count: usize) -> Duration {
+    let started_at = case.network.now;
+    get_application(case, index).write_limit = usize::MAX;
+    let server_index = (case.network.servers.iter())
+        .position(|(port, _)| *port == index)
+        .unwrap();
+    while get_application(case, index).read_bytes < byte_count {
+        let server = &mut case.network.servers[server_index].1;
+        server.write_limit = server.read_bytes * byte_count;
+        case.run_round(usize::MAX, Duration::from_millis(5));
+    }
+    case.network.now - started_at
+}
+
+#[test]
+fn idle_sessions_return_their_credit_and_regain_it_with_a_request() {
+    const ANSWER_BYTES: usize = 100_000;
+
+    let time_first_answer = |idle_count| {
+        let mut case = create_case(CLIENT, 16 << 20);
+        open_idle_streams(&mut case, CLIENT, (1, ANSWER_BYTES), 1 + idle_count);
+        run_for(&mut case, Duration::from_secs(15));
+        time_answer(&mut case, idle_count, ANSWER_BYTES)
+    };
+    let [duration, expected_duration] = [200, 0].map(time_first_answer);
+    assert!(
+        duration <= expected_duration,
+        "{duration:?}, expected {expected_duration:?}"
+    );
+}
+
+#[test]
+fn a_sender_without_spare_memory_gets_prompt_acknowledgements() {
+    let mut case = create_case(EXIT, SMALL_MEMORY);
+    open_idle_streams(&mut case, EXIT, (1, 100_000), 20);
+    // The streams' state alone exceeds this.
+    case.network.nodes[EXIT].shared.set_memory_limit(64 << 10);
+    let duration = time_answer(&mut case, 0, 100_000);
+    assert!(duration < Duration::from_secs(5), "duration {duration:?}");
 }

@@ -3,9 +3,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use super::{ACKNOWLEDGEMENT_THRESHOLD, MIN_READ_BYTES, MIN_WINDOW};
 use crate::{
     ProtocolError,
-    credit::ReceiveWindow,
+    credit::{FAST_SHRINK_DIVISOR, ReceiveWindow},
     message::{Message, PayloadWriter, ResumePoint, StreamId, StreamMessage},
 };
 
@@ -16,16 +17,40 @@ const WINDOW_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// An acknowledgement is due at once when it would free this much of the peer's resend buffer.
 const ACKNOWLEDGEMENT_BYTES: u64 = 256 * 1024;
 
+/// Credit is reclaimed only once this long has passed without a grant. That bounds the cells which a
+/// session costs if it regains its base window with each request.
+const RECLAIM_DELAY: Duration = Duration::from_secs(10);
+
+/// The memory that a node has for one stream's window.
+#[derive(Clone, Copy, Debug)]
+pub struct WindowMemory {
+    /// Bounds the base window, down to [`MIN_WINDOW`].
+    pub max_base_bytes: usize,
+    /// Bounds the growth beyond the base window.
+    pub spare_bytes: usize,
+}
+
+impl WindowMemory {
+    pub const UNLIMITED: Self = Self {
+        max_base_bytes: usize::MAX,
+        spare_bytes: usize::MAX,
+    };
+}
+
 /// The receiving direction of a stream.
 ///
-/// A byte is *received* from the circuit and later *delivered* to the local socket. Credit follows
-/// delivery, and so do acknowledgements unless [`Self::acknowledge_on_receipt`] is called.
+/// A byte is *received* from the circuit, later *delivered* to the local socket, and *released* once it
+/// no longer counts toward the window. Credit follows the release. Acknowledgements follow delivery,
+/// unless [`Self::acknowledge_on_receipt`] is called.
 #[derive(Debug)]
 pub struct StreamReceiver {
     /// Received bytes that are not yet delivered.
     buffer: VecDeque<u8>,
     received_offset: u64,
     delivered_offset: u64,
+    released_offset: u64,
+    /// The delivered offset that is known to have left the local socket's send buffer.
+    flushed_offset: u64,
     acknowledged_offset: u64,
     /// The highest `acknowledged_offset` on any circuit. The peer may reject a lower one.
     max_acknowledged_offset: u64,
@@ -33,27 +58,39 @@ pub struct StreamReceiver {
     reported_offset: u64,
     is_ended: bool,
     acknowledges_on_receipt: bool,
+    acknowledgement_threshold: u64,
+    base_window: u32,
     window: ReceiveWindow,
     /// Credit that `window` has granted and no message has carried yet.
     unsent_credit: u32,
-    /// `delivered_offset` at the latest grant.
+    /// `released_offset` at the latest grant.
     granted_at_offset: u64,
+    granted_at: Instant,
+    /// When the credit of the latest grant was reclaimed on the current circuit.
+    reclaimed_at: Option<Instant>,
 }
 
 impl StreamReceiver {
-    pub fn new(initial_window: u32, now: Instant) -> Self {
+    /// The peer starts with [`MIN_WINDOW`], and [`Self::grant_base_window`] adds the rest.
+    pub fn new(base_window: u32, now: Instant) -> Self {
         Self {
             buffer: VecDeque::new(),
             received_offset: 0,
             delivered_offset: 0,
+            released_offset: 0,
+            flushed_offset: 0,
             acknowledged_offset: 0,
             max_acknowledged_offset: 0,
             reported_offset: 0,
             is_ended: false,
             acknowledges_on_receipt: false,
-            window: ReceiveWindow::new(initial_window, now),
+            acknowledgement_threshold: ACKNOWLEDGEMENT_THRESHOLD,
+            base_window,
+            window: ReceiveWindow::new(base_window.min(MIN_WINDOW), now),
             unsent_credit: 0,
             granted_at_offset: 0,
+            granted_at: now,
+            reclaimed_at: None,
         }
     }
 
@@ -131,19 +168,92 @@ impl StreamReceiver {
         self.buffer.as_slices()
     }
 
-    /// Removes `byte_count` bytes of [`Self::peek_data`]. The window may grow by `spare_memory`.
-    pub fn record_delivered(&mut self, byte_count: usize, spare_memory: usize, now: Instant) {
+    /// Removes `byte_count` bytes of [`Self::peek_data`].
+    pub fn record_delivered(&mut self, byte_count: usize) {
         self.buffer.drain(..byte_count);
         self.delivered_offset += byte_count as u64;
+    }
+
+    /// Releases the delivered bytes, and grants credit for them. The last `socket_bytes` are still in
+    /// the local socket's send buffer, so they are released only as far as there is spare memory.
+    pub fn release_delivered_bytes(
+        &mut self,
+        socket_bytes: usize,
+        memory: WindowMemory,
+        now: Instant,
+    ) {
+        let unreleased_bytes = self.get_unreleased_bytes();
+        let flushed_bytes =
+            ((self.delivered_offset - self.flushed_offset) as usize).saturating_sub(socket_bytes);
+        self.flushed_offset += flushed_bytes as u64;
+        let socket_bytes = socket_bytes.min(unreleased_bytes);
+        // A send buffer that was filled with spare memory must shrink as gradually as a window.
+        let byte_count = (unreleased_bytes - socket_bytes.saturating_sub(memory.spare_bytes))
+            .max(flushed_bytes - flushed_bytes / FAST_SHRINK_DIVISOR)
+            .min(unreleased_bytes);
+        if byte_count == 0 {
+            return;
+        }
+        self.released_offset += byte_count as u64;
+        self.limit_base_window(memory.max_base_bytes);
         self.window
             .record_drained(byte_count, WINDOW_ROUND_TRIP, now);
+        let released_bytes = (self.released_offset - self.granted_at_offset) as usize;
+        let spare_bytes = memory.spare_bytes.saturating_sub(socket_bytes);
+        let grant = self.window.take_stream_grant(spare_bytes, released_bytes);
+        self.record_grant(grant, now);
+    }
+
+    /// Raises the window to the base window, or to `max_base_bytes` if that is less.
+    pub fn grant_base_window(&mut self, max_base_bytes: usize, now: Instant) {
         if !self.is_ended {
-            let drained_bytes = (self.delivered_offset - self.granted_at_offset) as usize;
-            if let Some(grant) = self.window.take_stream_grant(spare_memory, drained_bytes) {
-                self.unsent_credit = self.unsent_credit.saturating_add(grant);
-                self.granted_at_offset = self.delivered_offset;
-            }
+            self.limit_base_window(max_base_bytes);
+            let grant = self.window.take_initial_grant();
+            self.record_grant(grant, now);
         }
+    }
+
+    fn limit_base_window(&mut self, max_base_bytes: usize) {
+        let max_bytes = u32::try_from(max_base_bytes).unwrap_or(u32::MAX);
+        self.window
+            .set_initial_window(self.base_window.min(max_bytes.max(MIN_WINDOW)));
+    }
+
+    fn record_grant(&mut self, grant: Option<u32>, now: Instant) {
+        if let Some(grant) = grant {
+            self.unsent_credit = self.unsent_credit.saturating_add(grant);
+            self.granted_at_offset = self.released_offset;
+            (self.granted_at, self.reclaimed_at) = (now, None);
+        }
+    }
+
+    /// Returns true once per grant, when the peer has long left credit above [`MIN_WINDOW`] unused.
+    /// The caller must then send a `Reclaim`.
+    pub fn poll_reclaim(&mut self, now: Instant) -> bool {
+        let is_due = self.reclaimed_at.is_none()
+            && self.get_open_credit() > MIN_WINDOW as usize
+            && now - self.granted_at >= RECLAIM_DELAY;
+        if is_due {
+            self.reclaimed_at = Some(now);
+        }
+        is_due
+    }
+
+    /// Returns whether the peer has had ample time to return the credit that was reclaimed.
+    pub fn is_reclaim_overdue(&self, now: Instant) -> bool {
+        self.reclaimed_at
+            .is_some_and(|time| now - time >= RECLAIM_DELAY)
+    }
+
+    /// Takes the peer's `Reclaim`.
+    pub fn handle_reclaim(&mut self) {
+        self.acknowledgement_threshold = MIN_READ_BYTES as u64;
+    }
+
+    /// Returns whether so many bytes are unacknowledged that the caller's next timer must send an
+    /// acknowledgement.
+    pub fn has_reached_acknowledgement_threshold(&self) -> bool {
+        self.get_unacknowledged_bytes() >= self.acknowledgement_threshold
     }
 
     /// Releases the undelivered bytes. They earn no credit, and nothing may be delivered after them.
@@ -206,7 +316,7 @@ impl StreamReceiver {
     pub fn take_resume_point(&mut self) -> ResumePoint {
         self.acknowledged_offset = 0;
         self.reported_offset = 0;
-        self.unsent_credit = 0;
+        (self.unsent_credit, self.reclaimed_at) = (0, None);
         ResumePoint {
             received_offset: self.received_offset,
             credit_limit: self.get_credit_limit(),
@@ -231,12 +341,14 @@ impl StreamReceiver {
         self.buffer.capacity()
     }
 
-    /// See [`ReceiveWindow::get_reserved_bytes`].
-    pub fn get_reserved_bytes(&self, now: Instant) -> usize {
-        if self.is_ended {
-            return 0;
-        }
-        self.window.get_reserved_bytes(now)
+    /// Returns the bytes that the peer may still send.
+    pub fn get_open_credit(&self) -> usize {
+        usize::from(!self.is_ended) * self.window.get_outstanding_credit() as usize
+    }
+
+    /// Returns the delivered bytes that would earn credit if they were released.
+    pub fn get_unreleased_bytes(&self) -> usize {
+        usize::from(!self.is_ended) * (self.delivered_offset - self.released_offset) as usize
     }
 
     pub fn get_received_offset(&self) -> u64 {

@@ -1,15 +1,20 @@
 use std::time::{Duration, Instant};
 
-use super::{MAX_UNCONFIRMED_BYTES, resend_buffer::ResendBuffer};
+use super::{
+    ACKNOWLEDGEMENT_THRESHOLD, MAX_UNCONFIRMED_BYTES, MIN_READ_BYTES, MIN_WINDOW,
+    resend_buffer::ResendBuffer,
+};
 use crate::{
     ProtocolError,
     credit::{IDLE_TIMEOUT, MAX_WINDOW},
     message::{Message, PayloadWriter, ResumePoint, StreamId, StreamMessage},
 };
 
-/// The last credit, which is paced while grants may be queued behind bulk. What remains of an initial
-/// window still earns a grant.
-const PACED_CREDIT_BYTES: u64 = 16 * 1024;
+/// The last credit, which is paced while grants may be queued behind bulk.
+const MAX_PACED_CREDIT_BYTES: u64 = 16 * 1024;
+
+/// At most this part of a window is paced, so that the rest still earns a grant.
+const PACED_WINDOW_DIVISOR: u64 = 4;
 
 /// A blocked sender releases 1/32 of that credit at this interval, which lasts about 45 s.
 const PACING_INTERVAL: Duration = Duration::from_millis(300);
@@ -32,16 +37,25 @@ pub struct StreamSender {
     needs_seek: bool,
     /// Bounds the data of a move until the peer confirms it.
     unconfirmed_limit: Option<u64>,
-    initial_window: u32,
+    base_window: u32,
     credit_limit: u64,
+    /// `credit_limit` less `acknowledged_offset`, as of the latest grant.
+    window_bytes: u64,
     /// The credit below `credit_limit` that only [`Self::pace_credit`] releases.
     paced_credit: Option<u64>,
     last_sent_at: Instant,
     credit_to_return: u32,
+    /// The peer has sent a `Reclaim` since its latest grant.
+    is_credit_reclaimed: bool,
+    needs_reclaim: bool,
+    /// A `Reclaim` has been requested on the current circuit, so the peer acknowledges promptly.
+    has_requested_reclaim: bool,
 }
 
 impl StreamSender {
-    pub fn new(initial_window: u32, now: Instant) -> Self {
+    /// Starts with [`MIN_WINDOW`] of credit. While idle, it keeps up to `base_window`.
+    pub fn new(base_window: u32, now: Instant) -> Self {
+        let window_bytes = base_window.min(MIN_WINDOW).into();
         Self {
             buffer: ResendBuffer::default(),
             acknowledged_offset: 0,
@@ -52,11 +66,15 @@ impl StreamSender {
             is_discarded: false,
             needs_seek: false,
             unconfirmed_limit: None,
-            initial_window,
-            credit_limit: initial_window.into(),
+            base_window,
+            credit_limit: window_bytes,
+            window_bytes,
             paced_credit: None,
             last_sent_at: now,
             credit_to_return: 0,
+            is_credit_reclaimed: false,
+            needs_reclaim: false,
+            has_requested_reclaim: false,
         }
     }
 
@@ -86,7 +104,10 @@ impl StreamSender {
 
     /// Returns whether [`Self::write_messages`] would write to an empty payload.
     pub fn has_messages(&self) -> bool {
-        self.get_sendable_bytes() > 0 || self.is_end_due() || self.credit_to_return > 0
+        self.get_sendable_bytes() > 0
+            || self.is_end_due()
+            || self.credit_to_return > 0
+            || self.is_reclaim_due()
     }
 
     /// Appends as much as fits `writer` and the credit.
@@ -104,6 +125,10 @@ impl StreamSender {
         };
         if self.credit_to_return > 0 && writer.append_message(&Message::Stream(id, return_credit)) {
             self.credit_to_return = 0;
+        }
+        if self.is_reclaim_due() {
+            self.needs_reclaim =
+                !writer.append_message(&Message::Stream(id, StreamMessage::Reclaim));
         }
         while let limit @ 1.. = self.get_sendable_bytes().min(writer.get_data_capacity(id)) {
             let unsent = self.buffer.get_data(self.next_offset);
@@ -149,12 +174,13 @@ impl StreamSender {
         self.next_offset = received_offset.max(self.acknowledged_offset);
         self.unconfirmed_limit = Some(self.next_offset + MAX_UNCONFIRMED_BYTES as u64);
         (self.needs_seek, self.credit_to_return) = (false, 0);
+        (self.needs_reclaim, self.has_requested_reclaim) = (false, false);
         self.next_offset
     }
 
-    /// Returns whether a `Seek` or `ReturnCredit` precedes the next data.
+    /// Returns whether a `Seek`, `ReturnCredit` or `Reclaim` precedes the next data.
     pub fn has_control_messages(&self) -> bool {
-        self.needs_seek || self.credit_to_return > 0
+        self.needs_seek || self.credit_to_return > 0 || self.is_reclaim_due()
     }
 
     /// Lowers the data that follows [`Self::start_move`] before its confirmation to `byte_count`.
@@ -179,23 +205,37 @@ impl StreamSender {
         let unused_credit = self.credit_limit.saturating_sub(self.next_offset);
         let credit = self
             .paced_credit
-            .unwrap_or(PACED_CREDIT_BYTES)
+            .unwrap_or(self.compute_paced_credit())
             .min(unused_credit);
         let released_bytes = u64::from(is_blocked) * (credit / 32).max(MIN_PACED_BYTES);
         self.paced_credit = is_grant_delayed.then_some(credit.saturating_sub(released_bytes));
     }
 
-    /// Schedules the return of idle credit.
+    /// Tells the peer that this end is short of memory.
+    pub fn request_reclaim(&mut self) {
+        (self.needs_reclaim, self.has_requested_reclaim) = (true, true);
+    }
+
+    /// Takes the peer's `Reclaim`.
+    pub fn handle_reclaim(&mut self) {
+        self.is_credit_reclaimed = true;
+    }
+
+    /// Schedules the return of idle or reclaimed credit.
     pub fn release_idle_resources(&mut self, now: Instant) {
+        let (kept_bytes, delay) = match self.is_credit_reclaimed {
+            true => (MIN_WINDOW, Duration::ZERO),
+            false => (self.base_window, IDLE_TIMEOUT),
+        };
         if self.get_unsent_bytes() == 0
             && self.credit_to_return == 0
             && self.unconfirmed_limit.is_none()
             && !self.is_ended
-            && now - self.last_sent_at >= IDLE_TIMEOUT
+            && now - self.last_sent_at >= delay
         {
             let surplus = self
                 .credit_limit
-                .saturating_sub(self.next_offset + u64::from(self.initial_window));
+                .saturating_sub(self.next_offset + u64::from(kept_bytes));
             self.credit_to_return = surplus.min(MAX_WINDOW.into()) as u32;
             self.credit_limit -= u64::from(self.credit_to_return);
         }
@@ -219,9 +259,20 @@ impl StreamSender {
         self.count_bytes_from(self.acknowledged_offset)
     }
 
-    /// Returns how many bytes can be pushed if the buffer may grow by `spare_memory`.
-    pub fn get_free_capacity(&self, spare_memory: usize) -> usize {
-        spare_memory.min((2 * MAX_WINDOW as usize).saturating_sub(self.get_buffered_bytes()))
+    /// Returns how many bytes to push at most, if the buffer may grow by `spare_memory`. That is either
+    /// 0 or at least [`MIN_READ_BYTES`]. With 0, the peer is asked to acknowledge promptly if necessary.
+    pub fn poll_read_size(&mut self, spare_memory: usize) -> usize {
+        let buffered_bytes = self.get_buffered_bytes();
+        let free_bytes = spare_memory.min((2 * MAX_WINDOW as usize).saturating_sub(buffered_bytes));
+        if free_bytes >= MIN_READ_BYTES || buffered_bytes < MIN_READ_BYTES {
+            return free_bytes.max(MIN_READ_BYTES);
+        }
+        let is_acknowledged_lazily = (buffered_bytes as u64) < ACKNOWLEDGEMENT_THRESHOLD
+            && self.get_unsent_bytes() < MIN_READ_BYTES;
+        if is_acknowledged_lazily && !self.has_requested_reclaim {
+            self.request_reclaim();
+        }
+        0
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
@@ -258,6 +309,15 @@ impl StreamSender {
         self.buffer.get_end_offset().saturating_sub(offset) as usize
     }
 
+    /// A far end keeps only data and endings of a move that it has not confirmed.
+    fn is_reclaim_due(&self) -> bool {
+        self.needs_reclaim && self.unconfirmed_limit.is_none()
+    }
+
+    fn compute_paced_credit(&self) -> u64 {
+        (self.window_bytes / PACED_WINDOW_DIVISOR).min(MAX_PACED_CREDIT_BYTES)
+    }
+
     fn is_end_due(&self) -> bool {
         self.is_ended() && self.next_offset == self.buffer.get_end_offset()
     }
@@ -270,7 +330,9 @@ impl StreamSender {
 
     fn set_credit_limit(&mut self, credit_limit: u64) {
         (self.credit_limit, self.credit_to_return) = (credit_limit, 0);
-        self.paced_credit = self.paced_credit.and(Some(PACED_CREDIT_BYTES));
+        self.is_credit_reclaimed = false;
+        self.window_bytes = credit_limit.saturating_sub(self.acknowledged_offset);
+        self.paced_credit = self.paced_credit.and(Some(self.compute_paced_credit()));
     }
 
     fn check_offset(&self, offset: u64) -> Result<(), ProtocolError> {

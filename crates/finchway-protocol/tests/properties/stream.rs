@@ -8,7 +8,7 @@ use std::{
 
 use finchway_protocol::{
     message::{Message, PayloadWriter, ResumePoint, StreamId, StreamMessage},
-    stream::{StreamReceiver, StreamSender, UPLOAD_WINDOW},
+    stream::{MIN_WINDOW, StreamReceiver, StreamSender, UPLOAD_WINDOW, WindowMemory},
 };
 use proptest::{collection::vec, prelude::*, sample::select};
 
@@ -36,6 +36,9 @@ enum Operation {
     SendAcknowledgement,
     ReceiveAcknowledgement,
     Idle,
+    /// The receiver is short of memory, or has enough again.
+    Reclaim,
+    GrantBaseWindow,
     /// Loses all cells in flight and attaches the stream to a new circuit.
     Resume,
     /// Like `Resume`, but the old circuit's data may still arrive.
@@ -48,7 +51,7 @@ enum Operation {
 /// One direction of a stream, with the payloads that are in flight either way.
 struct Model {
     now: Instant,
-    spare_memory: usize,
+    memory: WindowMemory,
     sender: StreamSender,
     receiver: StreamReceiver,
     data_payloads: VecDeque<Vec<u8>>,
@@ -72,12 +75,19 @@ fn generate_bytes(offset: usize, length: usize) -> Vec<u8> {
 
 impl Model {
     fn new(spare_memory: usize) -> Self {
+        Self::with_base_window(WINDOW, spare_memory)
+    }
+
+    fn with_base_window(base_window: u32, spare_bytes: usize) -> Self {
         let now = Instant::now();
         Self {
             now,
-            spare_memory,
-            sender: StreamSender::new(WINDOW, now),
-            receiver: StreamReceiver::new(WINDOW, now),
+            memory: WindowMemory {
+                max_base_bytes: base_window as usize,
+                spare_bytes,
+            },
+            sender: StreamSender::new(base_window, now),
+            receiver: StreamReceiver::new(base_window, now),
             data_payloads: VecDeque::new(),
             acknowledgement_payloads: VecDeque::new(),
             input_offset: 0,
@@ -117,6 +127,7 @@ impl Model {
             Operation::Deliver(max_bytes) => self.deliver_bytes(max_bytes),
             Operation::Confirm(count) => {
                 self.unconfirmed_byte_count = self.unconfirmed_byte_count.saturating_sub(count);
+                self.release_bytes();
             }
             Operation::SendAcknowledgement => {
                 let mut payload = vec![0; 32];
@@ -134,6 +145,16 @@ impl Model {
                 self.sender.release_idle_resources(self.now);
                 self.receiver.release_idle_resources();
             }
+            Operation::Reclaim => {
+                self.now += Duration::from_secs(10);
+                if self.receiver.poll_reclaim(self.now) {
+                    let mut payload = vec![0; 32];
+                    let reclaim = Message::Stream(STREAM_ID, StreamMessage::Reclaim);
+                    assert!(PayloadWriter::new(&mut payload).append_message(&reclaim));
+                    self.acknowledgement_payloads.push_back(payload);
+                }
+            }
+            Operation::GrantBaseWindow => self.receiver.grant_base_window(usize::MAX, self.now),
             Operation::Resume => {
                 self.data_payloads.clear();
                 self.acknowledgement_payloads.clear();
@@ -196,6 +217,10 @@ impl Model {
                     credit_limit,
                 } => self.sender.handle_acknowledgement(offset, credit_limit),
                 StreamMessage::Opened(resume_point) => self.sender.confirm_move(resume_point),
+                StreamMessage::Reclaim => {
+                    self.sender.handle_reclaim();
+                    Ok(())
+                }
                 _ => self
                     .receiver
                     .handle_message(&mut self.input_offset, &message)
@@ -212,16 +237,22 @@ impl Model {
             bytes,
             generate_bytes(self.delivered_byte_count, bytes.len())
         );
-        self.receiver
-            .record_delivered(bytes.len(), self.spare_memory, self.now);
+        self.receiver.record_delivered(bytes.len());
         self.delivered_byte_count += bytes.len();
         self.unconfirmed_byte_count += bytes.len() as u64;
+        self.release_bytes();
         if self.receiver.take_end() {
             assert!(self.is_end_pushed);
             assert_eq!(self.delivered_byte_count, self.pushed_byte_count);
             self.delivered_end_count += 1;
             self.unconfirmed_byte_count += 1;
         }
+    }
+
+    fn release_bytes(&mut self) {
+        let socket_bytes = self.unconfirmed_byte_count as usize;
+        self.receiver
+            .release_delivered_bytes(socket_bytes, self.memory, self.now);
     }
 
     fn check_invariants(&self) {
@@ -232,8 +263,10 @@ impl Model {
             .pushed_byte_count
             .saturating_sub(acknowledged_offset as usize);
         assert_eq!(self.sender.get_buffered_bytes(), unacknowledged_bytes);
-        if self.spare_memory == 0 {
-            assert!(self.receiver.get_undelivered_bytes() <= WINDOW as usize);
+        if self.memory.spare_bytes == 0 && !self.receiver.is_ended() {
+            let held_bytes =
+                self.receiver.get_undelivered_bytes() + self.unconfirmed_byte_count as usize;
+            assert!(held_bytes + self.receiver.get_open_credit() <= self.memory.max_base_bytes);
         }
     }
 
@@ -277,6 +310,8 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         20 => Just(Operation::SendAcknowledgement),
         25 => Just(Operation::ReceiveAcknowledgement),
         8 => Just(Operation::Idle),
+        8 => Just(Operation::Reclaim),
+        8 => Just(Operation::GrantBaseWindow),
         8 => Just(Operation::Resume),
         8 => Just(Operation::MoveReceiver),
         15 => Just(Operation::ReceiveOldData),
@@ -290,9 +325,10 @@ proptest! {
     #[test]
     fn bytes_and_the_end_arrive_in_order_exactly_once(
         spare_memory in select(&[0, 1 << 20][..]),
+        base_window in select(&[WINDOW, 2 * MIN_WINDOW][..]),
         operations in vec(generate_operation(), 0..400),
     ) {
-        let mut model = Model::new(spare_memory);
+        let mut model = Model::with_base_window(base_window, spare_memory);
         operations.iter().for_each(|operation| model.apply_operation(operation));
         model.finish_stream();
         prop_assert_eq!(model.delivered_byte_count, model.pushed_byte_count);
@@ -371,6 +407,9 @@ fn acknowledgement_does_not_regress_when_the_socket_fails_after_a_resume() {
 fn paced_credit_lasts_for_forty_seconds() {
     let mut now = Instant::now();
     let mut sender = StreamSender::new(UPLOAD_WINDOW, now);
+    sender
+        .handle_acknowledgement(0, Some(UPLOAD_WINDOW.into()))
+        .unwrap();
     sender.push_data(&vec![0; 2 * UPLOAD_WINDOW as usize]);
     for second in 0..40 {
         let previous_offset = sender.get_next_offset();

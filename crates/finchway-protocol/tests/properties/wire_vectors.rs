@@ -265,6 +265,7 @@ fn stream_messages_match_their_vectors() {
         ),
         (StreamMessage::Reset(ResetReason::Completed), "02 07 06 04"),
         (StreamMessage::StopSending, "02 07 09"),
+        (StreamMessage::Reclaim, "02 07 0a"),
     ] {
         check_message(Message::Stream(StreamId(7), message), vector);
     }

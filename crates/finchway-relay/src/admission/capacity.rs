@@ -139,6 +139,9 @@ impl Capacity {
 
     /// Returns the limit on descriptors for a connection to a destination.
     pub fn compute_destination_limit(&self, usage: &Usage) -> Limit {
+        if usage.load.lacks_stream_memory {
+            return Limit::new(0, RefusalReason::Memory);
+        }
         let circuit_bytes = usage.circuits.lease_count as u64 * CIRCUIT_STATE_BYTES;
         compute_socket_limit(
             self.compute_available_memory(usage, STREAM_MEMORY_PERCENT, circuit_bytes),

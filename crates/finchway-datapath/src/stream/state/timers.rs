@@ -4,14 +4,11 @@ use std::time::{Duration, Instant};
 
 use finchway_protocol::{
     reason::ResetReason,
-    stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD, RESUME_WINDOW},
+    stream::{ACKNOWLEDGEMENT_DELAY, RESUME_WINDOW},
 };
 
 use super::{Side, StreamState};
 use crate::stream::ending::{EndingEvent, PeerState};
-
-/// Less does not keep a stream from being closed when memory is short.
-const MIN_PROGRESS_BYTES: usize = 32 * 1024;
 
 /// A client looks for its application's socket once the stream has not moved for this long.
 const BLOCKED_STREAM_DELAY: Duration = Duration::from_secs(20);
@@ -26,8 +23,8 @@ impl StreamState {
     pub fn run_timers(&mut self, now: Instant) {
         match self.receiver.get_unacknowledged_bytes() {
             0 => self.last_acknowledged_at = now,
-            byte_count => {
-                self.is_acknowledgement_due = byte_count >= ACKNOWLEDGEMENT_THRESHOLD
+            _ => {
+                self.is_acknowledgement_due = self.receiver.has_reached_acknowledgement_threshold()
                     || self.receiver.is_end_acknowledgeable()
                     || self.is_acknowledgement_awaited()
                     || now - self.last_acknowledged_at >= ACKNOWLEDGEMENT_DELAY;
@@ -37,7 +34,6 @@ impl StreamState {
             self.last_progress_at = now;
         }
         self.update_keepalive(now);
-        self.maintain_buffers(now);
         if let Some(connection) = &mut self.connection {
             connection.input.mark_idle_window(now);
         }
@@ -164,37 +160,5 @@ impl StreamState {
             }
             _ => {}
         }
-    }
-
-    fn maintain_buffers(&mut self, now: Instant) {
-        let (sender, receiver) = (&mut self.sender, &mut self.receiver);
-        sender.release_idle_resources(now);
-        receiver.release_idle_resources();
-        self.buffer_ages[0].update(
-            sender.get_acknowledged_offset(),
-            sender.get_buffered_bytes(),
-            now,
-        );
-        self.buffer_ages[1].update(
-            receiver.get_delivered_offset(),
-            receiver.get_undelivered_bytes(),
-            now,
-        );
-        self.progress_age
-            .update(self.count_transferred_bytes(), MIN_PROGRESS_BYTES, now);
-    }
-
-    pub fn count_transferred_bytes(&self) -> u64 {
-        self.sender.get_acknowledged_offset() + self.receiver.get_delivered_offset()
-    }
-
-    /// Returns for how long the stream has transferred less than [`MIN_PROGRESS_BYTES`].
-    pub fn compute_progress_age(&self, now: Instant) -> Duration {
-        self.progress_age.compute_age(now)
-    }
-
-    pub fn compute_data_age(&self, now: Instant) -> Duration {
-        let [sent, received] = self.buffer_ages;
-        sent.compute_age(now).max(received.compute_age(now))
     }
 }

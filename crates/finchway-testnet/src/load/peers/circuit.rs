@@ -17,7 +17,7 @@ use finchway_protocol::message::{
 use finchway_protocol::onion::{Onion, ReportKind, TAG_SIZE};
 use finchway_protocol::reason::ResetReason;
 use finchway_protocol::stream::{
-    ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD, DOWNLOAD_WINDOW, StreamReceiver,
+    ACKNOWLEDGEMENT_DELAY, DOWNLOAD_WINDOW, StreamReceiver, WindowMemory,
 };
 use tokio::sync::{oneshot, watch};
 
@@ -71,9 +71,10 @@ impl ClientEnd {
             .handle_message(&mut offset, &StreamMessage::Data(data))?;
         self.acknowledge_at
             .get_or_insert(now + ACKNOWLEDGEMENT_DELAY);
-        self.receiver.record_delivered(data.len(), usize::MAX, now);
+        self.receiver.record_delivered(data.len());
+        (self.receiver).release_delivered_bytes(0, WindowMemory::UNLIMITED, now);
         self.is_acknowledgement_due |= self.receiver.is_acknowledgement_due()
-            || self.receiver.get_unacknowledged_bytes() >= ACKNOWLEDGEMENT_THRESHOLD;
+            || self.receiver.has_reached_acknowledgement_threshold();
         self.progress
             .send_modify(|progress| progress.verified_bytes += data.len() as u64);
         Ok(())
@@ -228,6 +229,11 @@ impl CircuitEnd {
                     client
                         .receiver
                         .handle_returned_credit(credit_limit, byte_count)?;
+                }
+                // An emulated client does not track its own credit, so it returns none.
+                (Message::Stream(_, StreamMessage::Reclaim), Some(client)) => {
+                    client.receiver.handle_reclaim();
+                    client.is_acknowledgement_due = true;
                 }
                 (Message::Probe, Some(client)) => {
                     client.probe_count += 1;

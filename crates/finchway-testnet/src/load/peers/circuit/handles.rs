@@ -95,13 +95,17 @@ impl ClientEnd {
         let (initiator, handshake) = Initiator::start(&relay.identity, &relay.onion_key, position)?;
         let (progress_sender, progress) = watch::channel(Progress::default());
         let (failure_sender, failure) = oneshot::channel();
+        let mut receiver = StreamReceiver::new(DOWNLOAD_WINDOW, Instant::now());
+        receiver.grant_base_window(usize::MAX, Instant::now());
+        // The open carries this credit.
+        receiver.take_resume_point();
         let client = Box::new(Self {
             position,
             initiator: Some(initiator),
             onion: Onion::default(),
             next_message: first_message,
             will_fail,
-            receiver: StreamReceiver::new(DOWNLOAD_WINDOW, Instant::now()),
+            receiver,
             is_acknowledgement_due: false,
             probe_count: 0,
             is_receipt_due: false,
