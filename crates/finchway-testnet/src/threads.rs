@@ -5,7 +5,7 @@ use std::thread;
 /// Small networks get this many threads of each kind, for their bursts. More would only add
 /// wake-ups to the CPU time of a measurement.
 const SMALL_NETWORK_THREAD_COUNT: usize = 4;
-/// A host of a generated network sends 700 to 1,500 packets a second. A thread of the delay line
+/// A relay of a generated network sends about 700 packets a second. A thread of the delay line
 /// forwards 60,000, because it also runs each receiver's TCP input, and needs a reserve for bursts.
 const HOSTS_PER_THREAD: usize = 16;
 

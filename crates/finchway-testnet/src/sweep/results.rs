@@ -111,6 +111,14 @@ impl RunResult {
             .reduce(f64::max)
     }
 
+    /// Also considers a workload all of whose exchanges a fault hit.
+    pub fn find_worst_excess_p99(&self) -> Option<f64> {
+        let names = self.low_rate_workloads.iter();
+        names
+            .filter_map(|name| self.get_value(&format!("latency.{name}.excess_ms.p99")))
+            .reduce(f64::max)
+    }
+
     /// Returns `bulk.NAME.key` for each bulk workload.
     pub fn list_bulk_values(&self, key: &str) -> impl Iterator<Item = f64> {
         let names = self.bulk_workloads.iter();
@@ -128,11 +136,8 @@ impl fmt::Display for RunResult {
         if let Some(error) = &self.error {
             return write!(formatter, "{}: {error}", self.key);
         }
-        let [latency, goodput] = [
-            self.find_worst_latency("excess_p99_ms"),
-            self.compute_goodput(),
-        ]
-        .map(|value| format_number(value.unwrap_or(f64::NAN)));
+        let [latency, goodput] = [self.find_worst_excess_p99(), self.compute_goodput()]
+            .map(|value| format_number(value.unwrap_or(f64::NAN)));
         write!(
             formatter,
             "{}: excess p99 {latency} ms, {goodput} Mbit/s, failed checks: {}",

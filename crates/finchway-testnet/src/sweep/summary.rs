@@ -110,7 +110,7 @@ type Metric = fn(&RunResult, &[&RunResult]) -> Option<f64>;
 const DEFAULT_METRICS: [(&str, Metric); 7] = [
     (EXCESS_P99, |run, _| match run.error {
         Some(_) => Some(f64::INFINITY),
-        None => run.find_worst_latency("excess_p99_ms"),
+        None => run.find_worst_excess_p99(),
     }),
     (ADDED_P99, compute_added_p99),
     ("Added p50, ms", |run, _| {
@@ -271,7 +271,7 @@ mod tests {
             "latency": { "chat": {
                 "idle_ms": { "p99": idle_ms },
                 "loaded_ms": { "sample_count": 9 },
-                "excess_p99_ms": added_ms,
+                "excess_ms": { "p99": added_ms },
                 "added_p99_ms": added_ms,
             }},
         });

@@ -91,6 +91,96 @@ fn run_applies_shaping_and_reports_a_missed_target() {
     );
 }
 
+/// Returns `None` if this machine cannot run `scenario`, for one of the `skip_causes`.
+fn run_scenario(scenario: &str, options: &[&str], skip_causes: &[&str]) -> Option<Value> {
+    let directory = TempDir::new().unwrap();
+    fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
+    let output = create_command(FINCHWAY)
+        .current_dir(&directory)
+        .args(["testnet", "run", "scenario.toml", "--output-directory=."])
+        .args(options)
+        .output()
+        .unwrap();
+    let errors = String::from_utf8_lossy(&output.stderr);
+    let mut causes = skip_causes
+        .iter()
+        .chain(&["cannot create a user namespace"]);
+    if causes.any(|cause| errors.contains(cause)) {
+        eprintln!("skipped: {errors}");
+        return None;
+    }
+    let report = fs::read_to_string(directory.path().join("report.json")).expect(&errors);
+    Some(serde_json::from_str(&report).unwrap())
+}
+
+#[test]
+fn impairments_apply_to_plain_tcp_from_a_clean_host() {
+    let scenario = r#"
+        version = 1
+        phases = { bare = "0 s", idle = "0 s", warm_up = "0 s", loaded = "3 s", drain = "5 s" }
+        nodes = [
+          { name = "authority", kind = "authority" },
+          { name = "user", kind = "server" },
+          { name = "late", kind = "server", reorder_percent = 100, reorder_delay = "50 ms" },
+          { name = "lossy", kind = "server", inbound_loss_percent = 100 },
+        ]
+        [[workloads]]
+        name = "late"
+        from = "user"
+        to = "late"
+        direct = true
+        [[workloads]]
+        name = "lossy"
+        from = "user"
+        to = "lossy"
+        direct = true
+        [[workloads]]
+        name = "used"
+        kind = "download"
+        from = "user"
+        to = "late"
+        direct = true
+        count = 2
+        open_spread = "2 s"
+        prior_response_size = "200 B"
+    "#;
+    let Some(report) = run_scenario(scenario, &[], &[]) else {
+        return;
+    };
+    let [late, lossy] = ["late", "lossy"].map(|name| &report["latency"][name]);
+    assert!(late["scheduled_ms"]["p50"].as_f64() > Some(49.0), "{late}");
+    assert!(lossy["failed_count"].as_u64() > Some(0), "{lossy}");
+    assert_eq!(lossy["failed_count"], lossy["scheduled_ms"]["sample_count"]);
+    // The second stream opens after 1 s. Its handshake, prior exchange and request take 50 ms each.
+    let first_byte_ms = &report["bulk"]["used"]["first_byte_ms"]["max"];
+    assert!(first_byte_ms.as_f64().unwrap_or(f64::INFINITY) > 1149.0);
+}
+
+#[test]
+fn cpu_quota_limits_a_relay_with_all_its_workers() {
+    let scenario = r#"
+        version = 1
+        phases = { bare = "0 s", idle = "0 s", warm_up = "3 s", loaded = "3 s", drain = "0 s" }
+        nodes = [
+          { name = "authority", kind = "authority" },
+          { name = "guard", roles = ["guard"] },
+          { name = "middle", roles = ["middle"], cpu_quota = 0.05 },
+          { name = "exit", roles = ["exit"] },
+          { name = "client", kind = "client" },
+          { name = "server", kind = "server" },
+        ]
+        workloads = [{ name = "download", kind = "download", count = 4 }]
+    "#;
+    let options = ["--worker-threads=2"];
+    let Some(report) = run_scenario(scenario, &options, &["cannot create a cgroup"]) else {
+        return;
+    };
+    let middle = &report["experiment"]["scenario"]["nodes"][2];
+    assert_eq!(middle["settings"]["worker_threads"], 2);
+    let core_count = report["roles"]["middle"]["cpu_cores"].as_f64().unwrap();
+    assert!(core_count < 0.1, "{core_count} cores");
+}
+
 #[test]
 fn shards_of_a_sweep_are_summarized_together() {
     let directory = TempDir::new().unwrap();
