@@ -142,3 +142,15 @@ configured: the emulated CPUs were too slow for any timing, and the reports said
 | `fetch` | 1% | An exchange on a new circuit every 5 s. Absent with failures |
 
 Bulk and chat streams start in the first 10 s of the loaded phase, so their surge is measured.
+
+## One large machine
+
+One process could not carry 160 relays on 32 cores: its delay line ran late. Eight processes with `--machines` on the same machine could.
+
+| Option | Outcome |
+|---|---|
+| Start those processes automatically, and merge their records | Not built. Each packet between them also crosses a UDP socket, and such a run has no bare path, shared line, Tor or `records.json` |
+| **More threads in the one process** | Chosen |
+
+The eight processes differed in two ways that matter. They had 32 threads for packets and 32 for load, where one process was capped at four of each, and their daemons ran under `nice -n 10`.
+A run now takes one thread of each kind for 16 hosts, from four up to half the cores, and lowers the daemons' priority from 80 hosts on.

@@ -57,3 +57,19 @@ change any key from the command line, and `cases` and `extends` are only stored 
 
 The daemons use `rustix` alone. The testnet uses `nix` alone: `rustix` has no receive timestamps, `getifaddrs` or other processes' CPU
 clocks, and its `unshare` is unsafe. `nix` in turn would need unsafe code for `FIONREAD`. Other dependencies bring in both.
+
+## The newest kernel
+
+Linux 6.16 enlarges an unlocked receive buffer on a segment that is out of order, and 7.1 resets `rcv_ssthresh` when `SO_RCVBUF` changes. Both broke the exit's window control, and neither
+guest could show it. `newest` is the highest version in Debian's `stable-backports` and `unstable`, 7.3.11 when this was written. We first looked only at `unstable` and `experimental`,
+which had 7.2.13 and a release candidate. A fixed version would vanish from the archive within months.
+
+What had to change:
+
+- The patch for large XSAVE areas is obsolete. Patches can now be limited to a range of versions by their name.
+- `CONFIG_PROC_SYSCTL` no longer exists under that name, and was a default anyway.
+- The vDSO's page moved to another variable. The patch now uses a line that all versions have.
+- Every daemon panicked at its start. User-Mode Linux has dropped `__vdso_getcpu`, and rustix asserts that an x86-64 vDSO has it. A patch restores it. Real kernels are not affected.
+
+A run takes as long as on 6.12 (24 to 33 s against 26 to 37 s, four scenarios). A later version can still reject a patch; the script then names it, and any older version that the archive has can be built by its number.
+The three builds now overlap. All guests have memory cgroups, which a daemon needs to see a container's limit.
