@@ -74,6 +74,9 @@ So no stream of any exit, to any port or address of the endpoint, takes that roo
 | Always connect from a low port | Some firewalls drop those, which would break ordinary links |
 | Endpoints that follow the directory | They would need a network file and contact authorities, and an exit's link must stay anonymous, since the address may forward to a relay |
 
+**A mistake.** The first version counted such a link under its address once it was open. The exit's own monitor connection then met the address's limit, and evicted that link before its first circuit:
+the test failed in 3 of 12 runs. The link now belongs to its port range for eviction, TLS pacing and circuit shares too.
+
 **Tests.** The expected failure is now an ordinary test. The two tests of the older rules now put a TCP proxy before the endpoint, because the low port would let them pass without those rules.
 
 **Cost.** One more TCP handshake and ClientHello after such a refusal, and 32 more descriptors per address.

@@ -128,7 +128,7 @@ async fn accept_connections<H: Hop>(
                 server.tasks.spawn_handshake(handshaker.serve_admitted(
                     hop.clone(),
                     socket,
-                    address,
+                    holder,
                     leases,
                     handshake,
                 ));

@@ -599,7 +599,7 @@ async fn assert_extends_beside_other_links(fixture: Fixture) {
     }
     let mut circuit = fixture.network.build_circuit(3).await;
     let result = extend_circuit(&mut circuit, &fixture.record).await;
-    assert!(result.is_ok(), "the exit's address is locked out");
+    result.expect("the exit's address is locked out");
 }
 
 /// Creates a circuit and closes it. A link without circuits needs no heartbeats.

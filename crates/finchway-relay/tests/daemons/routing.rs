@@ -1,6 +1,10 @@
 //! Who may use a relay in which position, and where a circuit or stream may go from there.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    future::pending,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use finchway_directory::{ExitPolicy, RelayRecord, Roles};
 use finchway_protocol::{
@@ -11,11 +15,15 @@ use finchway_protocol::{
 };
 use finchway_relay::{Relay, RelaySettings};
 use finchway_storage::{DataDirectory, load_or_create_identity_key};
-use finchway_transport::{BuildError, connection_refusal::refuse_connection, tls::Acceptor};
+use finchway_transport::{
+    BuildError, connection_refusal::refuse_connection, monitor_connection::answer_preamble,
+    pending_handshakes::wait_for_client_hello, tls::Acceptor,
+};
 use serde::Serialize;
 use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
+    sync::Notify,
     task::JoinSet,
     time::sleep,
 };
@@ -227,11 +235,21 @@ async fn a_relay_whose_requested_address_accepts_and_stays_silent_is_reached_at_
     assert_reached_at_other_address(AddressFault::SilentListener).await;
 }
 
-async fn forward_connections(listener: TcpListener, address: std::net::SocketAddr) {
+/// Acts as another address of the node at `address`, and so answers monitor connections itself.
+async fn forward_connections(
+    listener: TcpListener,
+    address: std::net::SocketAddr,
+    monitor_answered: Arc<Notify>,
+) {
     let mut connections = JoinSet::new();
     loop {
         let (mut peer, _) = listener.accept().await.unwrap();
+        let monitor_answered = monitor_answered.clone();
         connections.spawn(async move {
+            if wait_for_client_hello(&peer).await.is_err() && answer_preamble(&peer) {
+                monitor_answered.notify_one();
+                return pending().await;
+            }
             copy_bidirectional(&mut peer, &mut TcpStream::connect(address).await?).await
         });
     }
@@ -258,7 +276,7 @@ async fn assert_reached_at_other_address(fault: AddressFault) {
     let ipv6_address = reservation.local_addr().unwrap();
     socket.bind(ipv6_address).unwrap();
     let listener = socket.listen(16).unwrap();
-    let forwarder = tokio::spawn(forward_connections(listener, ipv4_address));
+    let forwarder = tokio::spawn(forward_connections(listener, ipv4_address, Arc::default()));
     exit.reload_with(|settings| settings.advertised_addresses.push(ipv6_address));
     let record = exit.get_record();
     let subscriber = network.relays[1]
@@ -321,10 +339,14 @@ async fn extend_to_closed_and_silent_address(is_link_over_ipv4: bool) -> ExtendF
     ipv6_reservation.set_reuseaddr(true).unwrap();
     ipv6_reservation.bind("[::1]:0".parse().unwrap()).unwrap();
     let ipv6_address = ipv6_reservation.local_addr().unwrap();
-    let mut forwarders = JoinSet::new();
+    let (mut forwarders, monitor_answered) = (JoinSet::new(), Arc::new(Notify::new()));
     for address in [ipv4_address, ipv6_address] {
         let listener = TcpListener::bind(address).await.unwrap();
-        forwarders.spawn(forward_connections(listener, exit.interceptor.address));
+        forwarders.spawn(forward_connections(
+            listener,
+            exit.interceptor.address,
+            monitor_answered.clone(),
+        ));
     }
     exit.reload_with(|settings| settings.advertised_addresses = vec![ipv4_address, ipv6_address]);
     let record = exit.get_record();
@@ -353,6 +375,7 @@ async fn extend_to_closed_and_silent_address(is_link_over_ipv4: bool) -> ExtendF
         .await
         .unwrap();
     let mut circuit = network.build_circuit(2).await;
+    run_with_timeout(monitor_answered.notified()).await;
     forwarders.shutdown().await;
     // A full accept queue drops SYNs. The authority's connection may fill it first.
     let _listener = ipv6_reservation.listen(0).unwrap();
