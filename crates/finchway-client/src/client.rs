@@ -1,40 +1,37 @@
-//! The client daemon: start, reload, status, and the handling of each proxy request.
+//! A client's start, settings, state and shutdown. The submodules open its streams.
+
+mod data_stream;
+mod lookup;
+mod opening;
+mod socket_stream;
 
 use std::{
-    collections::HashMap,
     io,
-    net::SocketAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use finchway_directory::{DirectoryError, Subscriber};
-use finchway_protocol::{
-    hop::HopRole,
-    identity::{Identity, IdentityKey},
-    reason::RefusalReason,
-};
+use finchway_directory::{DirectoryError, DirectoryHandle, Subscriber};
+use finchway_protocol::identity::{Identity, IdentityKey};
 use finchway_storage::{DataDirectory, StorageError};
-use finchway_transport::{DataPath, listener::bind_listener, tls::Connector};
+use finchway_transport::{DataPath, tls::Connector};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tokio::{
-    net::{TcpListener, TcpStream},
-    time::timeout,
-};
-use tokio_util::sync::CancellationToken;
+use tokio::{sync::broadcast, time::timeout};
 
+pub use self::{
+    data_stream::DataStream,
+    socket_stream::{SocketHandover, SocketStream},
+};
 use crate::{
-    destination::{Destination, NameAccess},
     driver::Driver,
-    error::StreamError,
+    event::ClientEvent,
     guard_file::load_guards,
     policy::GuardSample,
-    pool::{IsolationKey, Pool},
-    proxy::{self, OpenError, Request},
-    route::Hop,
+    pool::Pool,
+    routing::Routing,
     services::ClientServices,
-    settings::{ClientSettings, EndpointError, Isolation, PathSettings, index_endpoints},
+    settings::{ClientSettings, EndpointError},
     status::{ClientStatus, ErrorStatus},
     tasks::TaskGroup,
 };
@@ -42,16 +39,9 @@ use crate::{
 /// How long a shutdown waits for the far ends to confirm the resets of open streams. A reset waits
 /// behind its circuit's queue at a slow relay, or for the end of an outage.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long the plain HTTP proxy passes on the responses that it holds when the client shuts down.
-const RESPONSE_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    #[error("cannot listen on socks_listen {address}: {cause}")]
-    Listen {
-        address: SocketAddr,
-        cause: io::Error,
-    },
     #[error("cannot start the client: {0}")]
     Io(io::Error),
     #[error(transparent)]
@@ -62,41 +52,35 @@ pub enum ClientError {
     Storage(#[from] StorageError),
 }
 
-/// A running client. Dropping it resets its streams.
-pub struct Client(Arc<Proxy>);
+/// A running client. A clone refers to the same one, which stops with its last clone and stream.
+///
+/// Every method must be called within a Tokio runtime.
+#[derive(Clone)]
+pub struct ClientCore(Arc<State>);
 
-struct Proxy {
+struct State {
     identity: Identity,
-    socks_address: SocketAddr,
     services: ClientServices,
     driver: Driver,
     tasks: TaskGroup,
-    stop_accepting: CancellationToken,
-    routing: Mutex<Routing>,
+    /// Locked while a stream is created, so that each one either precedes a reload or a shutdown,
+    /// or sees it.
+    requests: Mutex<RequestRules>,
     latest_error: Mutex<Option<(Instant, String)>>,
 }
 
-/// The settings that decide where circuits go.
-#[derive(PartialEq)]
-struct Routing {
-    paths: PathSettings,
-    endpoints: HashMap<String, Arc<Hop>>,
-    /// The entries with `allow_any_program`. A request with [`NameAccess::Public`] consults only
-    /// these, so neither its reply nor its duration can depend on the others.
-    public_endpoints: HashMap<String, Arc<Hop>>,
-    /// Earlier entries whose identity `endpoints` lacks. They may still have open streams.
-    removed_endpoints: Vec<(String, Arc<Hop>)>,
+struct RequestRules {
+    routing: Routing,
+    is_shutting_down: bool,
 }
 
-impl Client {
-    pub async fn start(
-        settings: ClientSettings,
+impl ClientCore {
+    /// Returns at once, before the client is ready. Its identity, guards and lists are kept in
+    /// `data_directory`.
+    pub fn start(
+        settings: &ClientSettings,
         data_directory: Arc<DataDirectory>,
-        registry: &mut Registry,
     ) -> Result<Self, ClientError> {
-        let address = settings.socks_listen;
-        let listener =
-            bind_listener(address).map_err(|cause| ClientError::Listen { address, cause })?;
         let sample = load_guards(&data_directory)?;
         let pool = Pool::new(settings.paths.clone(), sample, Driver::read_clock());
         let services = ClientServices {
@@ -109,29 +93,23 @@ impl Client {
             )?,
             connector: Connector::new(None),
         };
-        services.data_path.register_metrics(registry);
-        services.subscriber.register_metrics(registry);
-        let client = Self::start_proxy(&settings, services, listener, pool, Some(data_directory))?;
-        tracing::info!(
-            "serving SOCKS and HTTP on port {}",
-            client.0.socks_address.port()
-        );
-        Ok(client)
+        Self::start_driver(settings, services, pool, Some(data_directory))
     }
 
-    /// Starts one of any number of clients that use `services`. Its identity and guards last only
-    /// as long as the client.
-    pub fn start_shared(
-        services: ClientServices,
-        listener: TcpListener,
-        settings: &ClientSettings,
-    ) -> Result<Self, ClientError> {
+    /// Starts another client that shares only this one's worker threads and directory, for test
+    /// networks. Its identity and guards are not saved, and a shutdown resets the streams of both.
+    pub fn start_shared(&self, settings: &ClientSettings) -> Result<Self, ClientError> {
         let pool = Pool::new(
             settings.paths.clone(),
             GuardSample::default(),
             Driver::read_clock(),
         );
-        Self::start_proxy(settings, services, listener, pool, None)
+        Self::start_driver(settings, self.0.services.clone(), pool, None)
+    }
+
+    /// Returns the events from now on. A receiver that falls behind loses the oldest, and is told so.
+    pub fn subscribe(&self) -> broadcast::Receiver<ClientEvent> {
+        self.0.driver.subscribe()
     }
 
     /// Returns whether the client has an open circuit, which proves that it can build one.
@@ -139,14 +117,27 @@ impl Client {
         self.0.driver.inspect_pool(Pool::has_open_circuit)
     }
 
-    pub fn get_services(&self) -> &ClientServices {
-        &self.0.services
+    /// Has no timeout. Meanwhile, [`ClientStatus::problem`] says what the client lacks.
+    pub async fn wait_until_ready(&self) {
+        let mut events = self.subscribe();
+        while !self.is_ready() {
+            // An error means only that events were lost.
+            let _ = events.recv().await;
+        }
+    }
+
+    pub fn get_directory(&self) -> DirectoryHandle {
+        self.0.services.subscriber.get_handle()
+    }
+
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.0.services.data_path.register_metrics(registry);
+        self.0.services.subscriber.register_metrics(registry);
     }
 
     pub fn get_status(&self) -> ClientStatus {
-        let Proxy {
+        let State {
             identity,
-            socks_address,
             services,
             driver,
             ..
@@ -154,7 +145,6 @@ impl Client {
         let now = Driver::read_clock();
         driver.inspect_pool(|pool| ClientStatus {
             identity: *identity,
-            socks_address: *socks_address,
             guards: pool.list_guards(),
             circuits: pool.list_circuits(now),
             problem: pool
@@ -175,60 +165,42 @@ impl Client {
     }
 
     /// Applies `paths`, `endpoints` and the data path's limits. After an error nothing has changed.
-    pub fn reload(&self, settings: ClientSettings) -> Result<(), ClientError> {
-        let mut routing = Routing::new(&settings)?;
-        self.0
-            .services
-            .data_path
-            .reload_settings(&settings.data_path);
-        let mut current_routing = self.0.routing.lock();
-        routing.removed_endpoints = (current_routing.iter_known_endpoints())
-            .filter(|(_, known)| {
-                routing
-                    .endpoints
-                    .values()
-                    .all(|hop| hop.identity != known.identity)
-            })
-            .map(|(name, hop)| (name.clone(), hop.clone()))
-            .collect();
+    pub fn reload(&self, settings: &ClientSettings) -> Result<(), ClientError> {
+        let State {
+            services,
+            driver,
+            requests,
+            ..
+        } = &*self.0;
+        let mut routing = Routing::new(settings)?;
+        services.data_path.reload_settings(&settings.data_path);
+        let current_routing = &mut requests.lock().routing;
+        routing.keep_removed_endpoints(current_routing);
         if *current_routing != routing {
-            self.0.driver.reload_paths(routing.paths.clone());
+            driver.reload_paths(routing.get_paths().clone());
             for (previous, current) in current_routing.list_address_changes(&routing) {
-                self.0.driver.replace_endpoint(previous, current);
+                driver.replace_endpoint(previous, current);
             }
             *current_routing = routing;
         }
         Ok(())
     }
 
-    /// Stops accepting connections, and resets the open streams at both ends.
+    /// Rejects further requests, resets the open streams, and waits up to 30 s until their far ends
+    /// have confirmed that. Each [`SocketStream`] must be polled meanwhile.
     pub async fn shut_down(&self) {
-        {
-            // Each request thus either has its stream before the resets start, or is rejected.
-            let _routing = self.0.routing.lock();
-            self.0.stop_accepting.cancel();
-        }
+        self.0.requests.lock().is_shutting_down = true;
         let resets = self.0.services.data_path.reset_streams();
-        let responses = timeout(
-            RESPONSE_FLUSH_TIMEOUT,
-            self.0.tasks.wait_for_shutdown_tokens(),
-        );
-        if tokio::join!(timeout(SHUTDOWN_TIMEOUT, resets), responses)
-            .0
-            .is_err()
-        {
+        if timeout(SHUTDOWN_TIMEOUT, resets).await.is_err() {
             tracing::warn!(
                 "not all resets of open streams were confirmed within {SHUTDOWN_TIMEOUT:?}"
             );
         }
-        self.0.tasks.cancel_tasks();
-        self.0.tasks.wait_stopped().await;
     }
 
-    fn start_proxy(
+    fn start_driver(
         settings: &ClientSettings,
         services: ClientServices,
-        listener: TcpListener,
         pool: Pool,
         data_directory: Option<Arc<DataDirectory>>,
     ) -> Result<Self, ClientError> {
@@ -237,180 +209,22 @@ impl Client {
             None => IdentityKey::generate(),
         };
         let tasks = TaskGroup::default();
-        let client = Self(Arc::new(Proxy {
+        Ok(Self(Arc::new(State {
             identity: identity_key.get_identity(),
-            socks_address: listener.local_addr().map_err(ClientError::Io)?,
             latest_error: Mutex::default(),
-            routing: Mutex::new(Routing::new(settings)?),
+            requests: Mutex::new(RequestRules {
+                routing: Routing::new(settings)?,
+                is_shutting_down: false,
+            }),
             driver: Driver::start(pool, services.clone(), identity_key, data_directory, &tasks),
             services,
-            tasks: tasks.clone(),
-            stop_accepting: CancellationToken::new(),
-        }));
-        let proxy = client.0.clone();
-        let serve_request = move |socket, request| proxy.clone().serve_request(socket, request);
-        let server = proxy::serve_proxy(listener, tasks.clone(), serve_request);
-        let server = client
-            .0
-            .stop_accepting
-            .clone()
-            .run_until_cancelled_owned(server);
-        tasks.spawn_task(async { _ = server.await });
-        Ok(client)
+            tasks,
+        })))
     }
 }
 
-impl Drop for Client {
+impl Drop for State {
     fn drop(&mut self) {
-        self.0.tasks.cancel_tasks();
-    }
-}
-
-impl Routing {
-    fn new(settings: &ClientSettings) -> Result<Self, EndpointError> {
-        let public_entries = (settings.endpoints.iter()).filter(|entry| entry.allow_any_program);
-        Ok(Self {
-            paths: settings.paths.clone(),
-            endpoints: index_endpoints(&settings.endpoints)?,
-            public_endpoints: index_endpoints(public_entries)?,
-            removed_endpoints: Vec::new(),
-        })
-    }
-
-    fn iter_known_endpoints(&self) -> impl Iterator<Item = (&String, &Arc<Hop>)> {
-        let removed = self.removed_endpoints.iter().map(|(name, hop)| (name, hop));
-        self.endpoints.iter().chain(removed)
-    }
-
-    /// Pairs each endpoint whose address `next` no longer lists with an entry that has its identity,
-    /// preferably under the same hostname.
-    fn list_address_changes(&self, next: &Self) -> Vec<(Arc<Hop>, Arc<Hop>)> {
-        let removed = (self.iter_known_endpoints())
-            .filter(|(_, previous)| next.endpoints.values().all(|hop| hop != *previous));
-        removed
-            .filter_map(|(name, previous)| {
-                let mut hops =
-                    (next.endpoints.get(name).into_iter()).chain(next.endpoints.values());
-                let current = hops.find(|hop| hop.identity == previous.identity)?;
-                Some((previous.clone(), current.clone()))
-            })
-            .collect()
-    }
-
-    /// Returns `None` if `request` names an endpoint that is not configured, or not for its access.
-    fn route_request(&self, request: &Request) -> Option<(IsolationKey, Destination)> {
-        let Request {
-            credentials,
-            target,
-            ..
-        } = request;
-        let key = IsolationKey {
-            credentials: credentials.clone(),
-            destination: (self.paths.isolation == Isolation::Destination)
-                .then(|| (target.host.clone(), target.port)),
-        };
-        let endpoints = match request.name_access {
-            NameAccess::Public => &self.public_endpoints,
-            NameAccess::Private => &self.endpoints,
-        };
-        Some((key, Destination::from_target(target, endpoints)?))
-    }
-}
-
-impl Proxy {
-    async fn serve_request(self: Arc<Self>, socket: TcpStream, request: Request) -> io::Result<()> {
-        let (protocol, departure) = (request.protocol, request.departure.clone());
-        // A shutdown fails the stream, and would otherwise cancel this task before its reply.
-        let shutdown_token = self.tasks.delay_shutdown();
-        let result = {
-            let routing = self.routing.lock();
-            match routing.route_request(&request) {
-                _ if self.stop_accepting.is_cancelled() => Err((socket, StreamError::ShuttingDown)),
-                None => Err((socket, StreamError::UnknownEndpoint)),
-                Some(_) if self.services.data_path.get_load().lacks_stream_memory => {
-                    self.services.data_path.count_refusal(RefusalReason::Memory);
-                    Err((socket, StreamError::ClientMemoryLimit))
-                }
-                Some((key, destination)) => {
-                    let stream = self.services.data_path.create_stream(
-                        socket,
-                        request.target,
-                        request.early_data,
-                        protocol.encode_success(),
-                    )?;
-                    Ok(self.driver.add_stream(stream, key, destination))
-                }
-            }
-        };
-        let mut stream = match result {
-            Ok(stream) => stream,
-            Err((socket, error)) => {
-                let reply =
-                    protocol.encode_failure(classify_error(error), self.record_error(error));
-                proxy::reject_request(socket, &reply).await;
-                return Ok(());
-            }
-        };
-        if let Some(departure) = departure {
-            tokio::select! {
-                _ = stream.wait_for_result() => {}
-                is_orderly = departure.wait() => stream.stop_receiving(*is_orderly),
-            }
-        }
-        if let Err(error) = stream.wait_for_result().await {
-            let (error, cause) = match error {
-                // The data path reports its own shutdown as a reset, which needs no warning.
-                StreamError::ConnectionReset if self.stop_accepting.is_cancelled() => (
-                    StreamError::ShuttingDown,
-                    StreamError::ShuttingDown.to_string(),
-                ),
-                error => (error, self.record_error(error)),
-            };
-            let reply = protocol.encode_failure(classify_error(error), &cause);
-            if let Some(socket) = stream.abort_stream(&self.tasks).await {
-                proxy::reject_request(socket, &reply).await;
-            }
-            return Err(io::Error::other(cause));
-        }
-        if let Some(sender) = request.completion_sender {
-            let _ = sender.send(());
-        }
-        drop(shutdown_token);
-        let result = stream.close_socket(&self.tasks).await;
-        result.map_err(|error| io::Error::other(self.record_error(error)))
-    }
-
-    /// Returns the error's description.
-    fn record_error(&self, error: StreamError) -> String {
-        let description = self.services.describe_error(error);
-        if !error.is_from_destination() {
-            tracing::warn!("a stream failed: {description}");
-            *self.latest_error.lock() = Some((Driver::read_clock(), description.clone()));
-        }
-        description
-    }
-}
-
-/// Selects the proxy's reply code.
-fn classify_error(error: StreamError) -> OpenError {
-    use StreamError as Error;
-
-    match error {
-        Error::ExitPolicy | Error::NotAuthorized => OpenError::NotPermitted,
-        Error::HostNotFound
-        | Error::HostUnreachable
-        | Error::ResolverFailed
-        | Error::EgressFailed
-        | Error::UnknownEndpoint
-        | Error::EndpointNotFound
-        | Error::EndpointIdentity
-        | Error::Unreachable {
-            role: HopRole::Endpoint,
-        } => OpenError::HostUnreachable,
-        Error::ConnectionRefused | Error::ConnectionReset | Error::EndpointStopped => {
-            OpenError::ConnectionRefused
-        }
-        Error::Timeout => OpenError::Timeout,
-        _ => OpenError::NoCircuit,
+        self.tasks.cancel_tasks();
     }
 }

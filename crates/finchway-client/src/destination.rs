@@ -1,4 +1,4 @@
-//! Interprets the host that an application requests. The client never resolves a name.
+//! Decides whether a stream ends at an exit or at an endpoint.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -8,19 +8,6 @@ use crate::route::{ExitTarget, Hop};
 
 /// A name with this suffix denotes an endpoint, and is never sent to an exit.
 pub const ENDPOINT_SUFFIX: &str = ".finch";
-
-/// Which endpoints exist for a request.
-///
-/// A stream to an endpoint carries the client's identity. A web page can make a browser request any
-/// name, so it could otherwise act as the user, and learn which names the user has configured.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum NameAccess {
-    /// Only endpoints with `allow_any_program`. Any other fails like a name that is not configured.
-    #[default]
-    Public,
-    /// Every endpoint. For requests whose destination the user has chosen.
-    Private,
-}
 
 /// What a stream's circuit has to reach.
 #[derive(Clone)]

@@ -9,4 +9,4 @@ mod outage;
 mod request_window;
 mod stream;
 
-pub use self::executor::Driver;
+pub use self::{executor::Driver, stream::StreamTask};

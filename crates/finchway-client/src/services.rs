@@ -8,7 +8,7 @@ use crate::error::StreamError;
 #[derive(Clone)]
 pub struct ClientServices {
     pub(crate) data_path: DataPath,
-    pub subscriber: Subscriber,
+    pub(crate) subscriber: Subscriber,
     pub(crate) connector: Connector,
 }
 

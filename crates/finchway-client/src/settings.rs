@@ -1,6 +1,6 @@
 //! What a user configures.
 
-use std::{collections::HashMap, net::SocketAddr, sync::Arc};
+use std::{collections::HashMap, sync::Arc};
 
 use finchway_directory::DirectorySettings;
 use finchway_protocol::{handshake::OnionPublicKey, identity::Identity, message::HopAddress};
@@ -9,14 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     destination::{ENDPOINT_SUFFIX, get_endpoint_name},
-    proxy::target::{canonicalize_host, is_onion_name},
     route::Hop,
+    target::{canonicalize_host, is_onion_name},
 };
 
 #[derive(Clone, Debug)]
 pub struct ClientSettings {
-    /// Serves both SOCKS5 and HTTP CONNECT.
-    pub socks_listen: SocketAddr,
     pub directory: DirectorySettings,
     pub paths: PathSettings,
     pub endpoints: Vec<EndpointAddress>,

@@ -1,7 +1,5 @@
 //! What `finchway status` shows of a client. It names no destination and no credentials.
 
-use std::net::SocketAddr;
-
 use finchway_directory::DirectoryStatus;
 use finchway_protocol::{identity::Identity, message::HopAddress};
 use finchway_transport::DataPathStatus;
@@ -11,7 +9,6 @@ use serde::{Deserialize, Serialize};
 pub struct ClientStatus {
     /// The value to list in an endpoint's `authorized_clients`.
     pub identity: Identity,
-    pub socks_address: SocketAddr,
     pub guards: Vec<GuardStatus>,
     pub circuits: Vec<CircuitStatus>,
     /// Why the client has no circuit, if it has none.

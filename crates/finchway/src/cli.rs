@@ -10,7 +10,6 @@ use std::{
 use anyhow::{Context, Result};
 use clap::{Args, CommandFactory, Parser, Subcommand};
 use clap_complete::Shell;
-use finchway_client::Client;
 use finchway_config::NodeKind;
 use finchway_directory::Authority;
 use finchway_relay::{Endpoint, Relay};
@@ -20,7 +19,7 @@ use tracing::level_filters::LevelFilter;
 use crate::{
     config::format_effective_config,
     connect::{ConnectArguments, run_connect},
-    daemon::run_daemon,
+    daemon::{Client, run_daemon},
     network::{format_network_file, sign_network_file},
     status::{DaemonSelector, format_relays, format_status, request_reload, run_top},
     testnet::{DemoArguments, TestnetArguments, run_demo, run_testnet},

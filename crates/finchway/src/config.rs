@@ -17,7 +17,10 @@ use serde_aux::serde_introspection::serde_introspect;
 
 use self::sections::{CommonConfig, DataPathConfig, locate_invalid_setting};
 pub use self::{
-    kinds::{AuthorityConfig, ClientConfig, DEFAULT_SOCKS_LISTEN, EndpointConfig, RelayConfig},
+    kinds::{
+        AuthorityConfig, ClientConfig, ClientDaemonSettings, DEFAULT_SOCKS_LISTEN, EndpointConfig,
+        RelayConfig,
+    },
     network_file::NetworkFile,
     sections::{read_data_directory, read_directory_settings},
 };

@@ -1,5 +1,6 @@
 //! The life cycle that all daemons share: start, metrics and status, reload and shutdown.
 
+mod client;
 #[cfg(feature = "testnet")]
 mod client_group;
 mod kinds;
@@ -36,6 +37,7 @@ use tokio::{
 };
 use tracing::{error, info, warn};
 
+pub use self::client::Client;
 #[cfg(feature = "testnet")]
 pub use self::client_group::run_client_group;
 use crate::{

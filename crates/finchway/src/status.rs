@@ -49,7 +49,10 @@ impl StatusDetails {
     fn get_received_bytes(&self) -> u64 {
         match self {
             StatusDetails::Relay(RelayStatus { data_path, .. })
-            | StatusDetails::Client(ClientStatus { data_path, .. })
+            | StatusDetails::Client(ClientDaemonStatus {
+                core: ClientStatus { data_path, .. },
+                ..
+            })
             | StatusDetails::Endpoint(EndpointStatus { data_path, .. }) => data_path.received_bytes,
             StatusDetails::Authority(_) => 0,
         }
@@ -60,7 +63,7 @@ impl StatusDetails {
 #[serde(rename_all = "lowercase")]
 pub enum StatusDetails {
     Relay(RelayStatus),
-    Client(ClientStatus),
+    Client(ClientDaemonStatus),
     Authority(AuthorityStatus),
     Endpoint(EndpointStatus),
 }
@@ -101,4 +104,11 @@ pub fn format_status(data_directory: &Path, is_json: bool) -> Result<String> {
         write!(text, "\n  {line}")?;
     }
     Ok(text)
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ClientDaemonStatus {
+    pub socks_address: std::net::SocketAddr,
+    #[serde(flatten)]
+    pub core: ClientStatus,
 }

@@ -13,12 +13,13 @@ use finchway_directory::Subscriber;
 use finchway_protocol::{
     hop::HopRole,
     identity::{Identity, IdentityKey},
+    message::Target,
 };
 use finchway_storage::DataDirectory;
 use finchway_transport::{Circuit, Stream, read_suspended_duration};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{mpsc, watch},
+    sync::{broadcast, mpsc, watch},
     time::timeout_at,
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -33,6 +34,7 @@ use super::{
 };
 use crate::{
     destination::Destination,
+    event::ClientEvent,
     guard_file::save_guards,
     policy::Outage,
     pool::{BuildOrder, CircuitId, Effect, Event, IsolationKey, Pool, StreamId},
@@ -43,6 +45,8 @@ use crate::{
 };
 
 const MAX_BATCH_SIZE: usize = 64;
+/// How far a subscriber can fall behind. Every client allocates this many slots of about 100 bytes.
+const MAX_PENDING_EVENTS: usize = 256;
 /// A smaller change of the suspended duration can be the time between the readings of two clocks.
 const MIN_SUSPEND_DURATION: Duration = Duration::from_secs(1);
 
@@ -52,6 +56,7 @@ type Task = AbortOnDropHandle<Option<()>>;
 pub struct Driver {
     pool: Arc<Mutex<Pool>>,
     sender: MessageSender,
+    events: broadcast::Sender<ClientEvent>,
     stream_count: AtomicU64,
 }
 
@@ -61,6 +66,8 @@ struct Executor {
     data_directory: Option<Arc<DataDirectory>>,
     tasks: TaskGroup,
     sender: MessageSender,
+    events: broadcast::Sender<ClientEvent>,
+    is_ready: bool,
     is_urgent: watch::Sender<bool>,
     links: HashMap<Identity, (LinkReceiver, Task)>,
     /// The handle is `None` during the build.
@@ -89,12 +96,15 @@ impl Driver {
             services.subscriber.clone(),
             sender.clone(),
         ));
+        let events = broadcast::Sender::new(MAX_PENDING_EVENTS);
         let executor = Executor {
             services,
             identity_key: Arc::new(identity_key),
             data_directory,
             tasks: tasks.clone(),
             sender: sender.clone(),
+            events: events.clone(),
+            is_ready: false,
             is_urgent: watch::Sender::new(false),
             links: HashMap::new(),
             circuits: HashMap::new(),
@@ -106,6 +116,7 @@ impl Driver {
         Self {
             pool,
             sender,
+            events,
             stream_count: AtomicU64::new(0),
         }
     }
@@ -114,6 +125,7 @@ impl Driver {
     pub fn add_stream(
         &self,
         stream: Stream,
+        Target { host, port, .. }: Target,
         key: IsolationKey,
         destination: Destination,
     ) -> StreamTask {
@@ -123,7 +135,20 @@ impl Driver {
             .send_message(Message::StreamHandle(id, command_sender));
         self.sender
             .send_event(Event::OpenStream(id, key, destination));
-        StreamTask::new(id, stream, commands, self.sender.clone())
+        let _ = self
+            .events
+            .send(ClientEvent::StreamRequested { id, host, port });
+        StreamTask::new(
+            id,
+            stream,
+            commands,
+            self.sender.clone(),
+            self.events.clone(),
+        )
+    }
+
+    pub fn subscribe(&self) -> broadcast::Receiver<ClientEvent> {
+        self.events.subscribe()
     }
 
     pub fn reload_paths(&self, settings: PathSettings) {
@@ -190,6 +215,10 @@ impl Executor {
                 .set_build_count(pool.compute_build_count());
             while let Some(effect) = pool.poll_effect() {
                 self.execute_effect(effect);
+            }
+            let is_ready = pool.has_open_circuit();
+            if std::mem::replace(&mut self.is_ready, is_ready) != is_ready {
+                let _ = self.events.send(ClientEvent::ReadinessChanged { is_ready });
             }
             let is_urgent = pool.is_waiting_for_guard();
             self.is_urgent

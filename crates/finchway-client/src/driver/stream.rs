@@ -1,26 +1,38 @@
 //! Connects one stream's handle to the pool.
 
+use finchway_protocol::reason::ResetReason;
 use finchway_transport::{Stream, StreamEvent};
-use tokio::{net::TcpStream, sync::mpsc::UnboundedReceiver};
+use tokio::{
+    net::TcpStream,
+    sync::{broadcast, mpsc::UnboundedReceiver},
+};
 
 use super::message::{MessageSender, StreamCommand};
 use crate::{
     error::StreamError,
+    event::ClientEvent,
     pool::{Event, StreamId},
     tasks::TaskGroup,
 };
 
 pub struct StreamTask {
-    id: StreamId,
     stream: Stream,
     commands: UnboundedReceiver<StreamCommand>,
-    sender: MessageSender,
+    progress: Progress,
     attach_count: u32,
-    /// `Some` once the stream has ended for its application.
-    result: Option<Result<(), StreamError>>,
     /// The data path no longer uses the application's socket.
     is_released: bool,
     is_closed: bool,
+}
+
+/// What the pool and the subscribers know of a stream. Dropping it ends the stream for both.
+struct Progress {
+    id: StreamId,
+    sender: MessageSender,
+    events: broadcast::Sender<ClientEvent>,
+    has_opened: bool,
+    /// `Some` once the stream has ended for its application.
+    result: Option<Result<(), StreamError>>,
     /// The pool has forgotten the stream.
     is_finished: bool,
 }
@@ -31,24 +43,37 @@ impl StreamTask {
         stream: Stream,
         commands: UnboundedReceiver<StreamCommand>,
         sender: MessageSender,
+        events: broadcast::Sender<ClientEvent>,
     ) -> Self {
         Self {
-            id,
             stream,
             commands,
-            sender,
+            progress: Progress {
+                id,
+                sender,
+                events,
+                has_opened: false,
+                result: None,
+                is_finished: false,
+            },
             attach_count: 0,
-            result: None,
             is_released: false,
             is_closed: false,
-            is_finished: false,
         }
+    }
+
+    /// Returns once the far end has connected, or the stream has ended without that. Cancel-safe.
+    pub async fn wait_until_open(&mut self) -> Result<(), StreamError> {
+        while !self.progress.has_opened && self.progress.result.is_none() {
+            self.relay_event().await;
+        }
+        self.progress.result.unwrap_or(Ok(()))
     }
 
     /// Returns once the stream has closed, or the pool has given up on it. Cancel-safe.
     pub async fn wait_for_result(&mut self) -> Result<(), StreamError> {
         loop {
-            match self.result {
+            match self.progress.result {
                 Some(result) => return result,
                 None => self.relay_event().await,
             }
@@ -62,7 +87,7 @@ impl StreamTask {
     /// A final acknowledgement that the far end has yet to confirm is left to a task in `tasks`.
     pub async fn close_socket(mut self, tasks: &TaskGroup) -> Result<(), StreamError> {
         self.wait_for_release().await;
-        if !self.is_finished {
+        if !self.progress.is_finished {
             let close = self.stream.close_released_socket();
             self.relay_in_background(tasks);
             close.await;
@@ -77,7 +102,7 @@ impl StreamTask {
     /// A reset that the far end has yet to confirm is left to a task in `tasks`.
     pub async fn abort_stream(mut self, tasks: &TaskGroup) -> Option<TcpStream> {
         self.wait_for_release().await;
-        if self.is_finished {
+        if self.progress.is_finished {
             return self.stream.abort().await;
         }
         let socket = self.stream.take_unanswered_socket();
@@ -86,14 +111,14 @@ impl StreamTask {
     }
 
     async fn wait_for_release(&mut self) {
-        while !self.is_finished && !self.is_released {
+        while !self.progress.is_finished && !self.is_released {
             self.relay_event().await;
         }
     }
 
     fn relay_in_background(mut self, tasks: &TaskGroup) {
         tasks.spawn_task(async move {
-            while !self.is_finished {
+            while !self.progress.is_finished {
                 self.relay_event().await;
             }
         });
@@ -109,11 +134,12 @@ impl StreamTask {
             event = self.stream.receive_event(), if !self.is_closed => {
                 self.is_closed = matches!(event, StreamEvent::Closed(_));
                 self.is_released |= event == StreamEvent::Released;
-                if event == StreamEvent::Finished {
-                    self.result.get_or_insert(Ok(()));
+                match event {
+                    StreamEvent::Opened => self.progress.record_opening(),
+                    StreamEvent::Finished => self.progress.record_result(Ok(())),
+                    _ => {}
                 }
-                let (id, attach_count) = (self.id, self.attach_count);
-                self.sender.send_event(Event::Stream { id, attach_count, event });
+                self.progress.send_to_pool(self.attach_count, event);
             }
         }
     }
@@ -126,12 +152,54 @@ impl StreamTask {
             }
             StreamCommand::Abandon(error) => {
                 self.stream.abandon();
-                self.result = Some(Err(error));
+                self.progress.record_result(Err(error));
             }
             StreamCommand::Finish(result) => {
-                self.result.get_or_insert(result);
-                self.is_finished = true;
+                self.progress.record_result(result);
+                self.progress.is_finished = true;
             }
+        }
+    }
+}
+
+impl Progress {
+    fn record_opening(&mut self) {
+        if self.result.is_none() {
+            let _ = self
+                .events
+                .send(match std::mem::replace(&mut self.has_opened, true) {
+                    false => ClientEvent::StreamOpened { id: self.id },
+                    true => ClientEvent::StreamMoved { id: self.id },
+                });
+        }
+    }
+
+    /// The first result is final.
+    fn record_result(&mut self, result: Result<(), StreamError>) {
+        if self.result.is_none() {
+            self.result = Some(result);
+            let _ = self.events.send(ClientEvent::StreamEnded {
+                id: self.id,
+                result,
+            });
+        }
+    }
+
+    fn send_to_pool(&self, attach_count: u32, event: StreamEvent) {
+        self.sender.send_event(Event::Stream {
+            id: self.id,
+            attach_count,
+            event,
+        });
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        self.record_result(Err(StreamError::ConnectionReset));
+        if !self.is_finished {
+            // The pool accepts this event for any attachment.
+            self.send_to_pool(0, StreamEvent::Closed(Err(ResetReason::ConnectionReset)));
         }
     }
 }

@@ -15,8 +15,8 @@ use finchway_transport::{CircuitHealth, StreamEvent};
 use crate::{
     destination::Destination,
     error::StreamError,
+    options::IsolationToken,
     policy::{GuardSample, Outage},
-    proxy::Credentials,
     route::{Hop, Relay, Route},
     settings::PathSettings,
 };
@@ -27,7 +27,7 @@ pub type CircuitId = u64;
 /// Only streams with equal keys share a path.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct IsolationKey {
-    pub credentials: Credentials,
+    pub token: IsolationToken,
     /// The host and the port, with `isolation = "destination"`.
     pub destination: Option<(String, u16)>,
 }

@@ -121,11 +121,17 @@ struct EndpointEntry {
     allow_any_program: bool,
 }
 
+#[derive(Clone)]
+pub struct ClientDaemonSettings {
+    pub socks_listen: std::net::SocketAddr,
+    pub core: ClientSettings,
+}
+
 impl KindConfig for ClientConfig {
     const KIND: NodeKind = NodeKind::Client;
-    type Settings = ClientSettings;
+    type Settings = ClientDaemonSettings;
 
-    fn create_settings(config: &Config<Self>) -> Result<ClientSettings, ConfigError> {
+    fn create_settings(config: &Config<Self>) -> Result<ClientDaemonSettings, ConfigError> {
         let (file, client) = (&config.file, &config.kind);
         let convert_entry = |entry: &EndpointEntry| EndpointAddress {
             hostname: entry.hostname.clone(),
@@ -151,8 +157,7 @@ impl KindConfig for ClientConfig {
             let cause = format!("{relay} is also listed in `guards`, `middles` or `exits`");
             return Err(file.reject_key("excluded_relays", cause));
         }
-        Ok(ClientSettings {
-            socks_listen: client.socks_listen.0,
+        let core = ClientSettings {
             directory: config.common.create_directory_settings(file)?,
             paths: PathSettings {
                 guards: client.guards.clone(),
@@ -163,7 +168,9 @@ impl KindConfig for ClientConfig {
             },
             endpoints,
             data_path: config.data_path.create_settings(),
-        })
+        };
+        let socks_listen = client.socks_listen.0;
+        Ok(ClientDaemonSettings { socks_listen, core })
     }
 
     fn log_warnings(&self) {

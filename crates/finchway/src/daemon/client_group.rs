@@ -3,19 +3,20 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use finchway_client::{Client, ClientSettings};
 use finchway_storage::DataDirectory;
-use finchway_transport::listener::bind_listener;
 use prometheus_client::registry::Registry;
 
-use super::{Daemon, run_life_cycle};
-use crate::{config::ClientConfig, status::StatusDetails};
+use super::{Client, Daemon, run_life_cycle};
+use crate::{
+    config::{ClientConfig, ClientDaemonSettings},
+    status::StatusDetails,
+};
 
 /// Runs `client_count` clients in this process.
 pub fn run_client_group(config_path: &Path, client_count: u16) -> Result<()> {
     run_life_cycle(
         config_path,
-        async |settings: ClientSettings, data_directory, registry: &mut Registry| {
+        async |settings: ClientDaemonSettings, data_directory, registry: &mut Registry| {
             let mut group = ClientGroup::start(settings.clone(), data_directory, registry).await?;
             group.add_clients(&settings, client_count)?;
             Ok(group)
@@ -28,9 +29,9 @@ struct ClientGroup(Vec<Client>);
 
 impl ClientGroup {
     /// Adds clients without persistent state, on the ports that follow `socks_listen`.
-    fn add_clients(&mut self, settings: &ClientSettings, total_count: u16) -> Result<()> {
+    fn add_clients(&mut self, settings: &ClientDaemonSettings, total_count: u16) -> Result<()> {
         ensure!(
-            settings.directory.testing_network,
+            settings.core.directory.testing_network,
             "a client group requires testing_network = true"
         );
         for index in 1..total_count {
@@ -41,11 +42,8 @@ impl ClientGroup {
                     .checked_add(index)
                     .context("the ports exceed 65535")?,
             );
-            let listener =
-                bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
-            let services = self.0[0].get_services().clone();
-            self.0
-                .push(Client::start_shared(services, listener, settings)?);
+            let start_core = || self.0[0].core.start_shared(&settings.core);
+            self.0.push(Client::start_on(address, start_core)?);
         }
         Ok(())
     }
@@ -55,7 +53,7 @@ impl Daemon for ClientGroup {
     type Config = ClientConfig;
 
     async fn start(
-        settings: ClientSettings,
+        settings: ClientDaemonSettings,
         data_directory: Arc<DataDirectory>,
         registry: &mut Registry,
     ) -> Result<Self> {

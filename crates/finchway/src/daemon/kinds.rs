@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use finchway_client::Client;
 use finchway_directory::{Authority, DirectoryHandle};
 use finchway_relay::{Endpoint, Relay};
 use finchway_storage::DataDirectory;
@@ -11,7 +10,7 @@ use prometheus_client::registry::Registry;
 
 use super::{Daemon, Settings};
 use crate::{
-    config::{AuthorityConfig, ClientConfig, EndpointConfig, RelayConfig},
+    config::{AuthorityConfig, EndpointConfig, RelayConfig},
     status::StatusDetails,
 };
 
@@ -56,15 +55,6 @@ impl Daemon for Relay {
 
     fn get_directory(&self) -> Option<DirectoryHandle> {
         Some(self.get_publisher().get_subscriber().get_handle())
-    }
-}
-
-impl Daemon for Client {
-    type Config = ClientConfig;
-    forward_all_methods!(Client);
-
-    fn get_directory(&self) -> Option<DirectoryHandle> {
-        Some(self.get_services().subscriber.get_handle())
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use finchway_client::ClientStatus;
 use finchway_config::{Rate, Size, TimeSpan};
 use finchway_directory::DirectoryStatus;
 use finchway_metrics::Metrics;
@@ -10,7 +9,7 @@ use finchway_relay::{AdmissionStatus, RelayStatus};
 use finchway_transport::window_withdrawal::{WindowPrivilege, WithdrawalStatus};
 
 use super::{
-    StatusDetails, StatusReport,
+    ClientDaemonStatus, StatusDetails, StatusReport,
     interval::{Interval, RELAYED_BYTES},
 };
 
@@ -235,10 +234,11 @@ fn create_admission_row(admission: &AdmissionStatus) -> Row {
     Row::new("Admission", text).warn_if(admission.refusal_reason.is_some())
 }
 
-fn append_client_rows(rows: &mut Vec<Row>, client: &ClientStatus) {
+fn append_client_rows(rows: &mut Vec<Row>, status: &ClientDaemonStatus) {
+    let client = &status.core;
     rows.push(Row::new(
         "Proxy",
-        format!("{} (SOCKS and HTTP)", client.socks_address),
+        format!("{} (SOCKS and HTTP)", status.socks_address),
     ));
     let guards = client
         .guards
@@ -385,7 +385,7 @@ fn join_items(items: impl Iterator<Item = String>) -> String {
 
 /// Returns a header and one line for each circuit of a client, or nothing for another daemon.
 pub fn list_circuit_lines(report: &StatusReport) -> Vec<String> {
-    let StatusDetails::Client(client) = &report.details else {
+    let StatusDetails::Client(ClientDaemonStatus { core: client, .. }) = &report.details else {
         return Vec::new();
     };
     let lines = client.circuits.iter().map(|circuit| {

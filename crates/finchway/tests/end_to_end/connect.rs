@@ -494,7 +494,7 @@ fn client_reports_a_success_while_its_send_buffer_holds_part_of_the_download() {
     let reply = &PAYLOAD[..8000];
     destination.write_all(reply).unwrap();
     destination.shutdown(Shutdown::Write).unwrap();
-    send_command(finchway_client::proxy::OUTCOME_COMMAND);
+    send_command(finchway_proxy::OUTCOME_COMMAND);
     assert!(read_all(&application).unwrap() == reply);
 }
 

@@ -12,6 +12,7 @@ mod exits;
 mod far_end_outages;
 mod faults;
 mod full_disk;
+mod library;
 mod many_machines;
 mod membership;
 mod observability;

@@ -22,6 +22,7 @@ use super::network::{START_TIME, create_records, create_view};
 use crate::{
     destination::Destination,
     error::StreamError,
+    options::IsolationToken,
     policy::GuardSample,
     pool::{
         engine::Pool,
@@ -29,7 +30,6 @@ use crate::{
             BuildOrder, CircuitEvent, CircuitId, Effect, Event, GuardEvent, IsolationKey, StreamId,
         },
     },
-    proxy::Credentials,
     route::{DIRECT_ROLES, ExitTarget, Hop, Route},
     settings::PathSettings,
 };
@@ -289,11 +289,11 @@ impl Simulation {
     }
 
     pub fn request_destination(&mut self, user_index: usize, destination: Destination) -> usize {
-        let credentials = Credentials::Http(user_index.to_be_bytes().into());
+        let token = IsolationToken::default().derive_child(&user_index.to_be_bytes());
         let (index, key) = (
             self.streams.len(),
             IsolationKey {
-                credentials,
+                token,
                 destination: None,
             },
         );

@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use finchway_protocol::message::TargetKind;
+use finchway_client::FailureKind;
 use finchway_transport::{connection_slots::ConnectionSlot, listener::accept_connection};
 use tokio::{
     io::AsyncWriteExt,
@@ -10,15 +10,13 @@ use tokio::{
     time::timeout,
 };
 
-use super::{
-    OpenError, Protocol, REQUEST_TIMEOUT, Request, RequestError,
+use crate::{
     descriptors::{DescriptorShortage, RevocablePermit, acquire_descriptor},
-    lookup::serve_lookup,
     plain_http::serve_plain_http,
-    read_request, reject_request,
+    request::{Protocol, REQUEST_TIMEOUT, Request, RequestError, read_request, reject_request},
     router::Router,
+    tasks::TaskGroup,
 };
-use crate::tasks::TaskGroup;
 
 /// `serve_stream` answers a request on its socket, and returns once the stream has closed. Its error
 /// is the cause of a reset.
@@ -62,10 +60,7 @@ async fn serve_connection(
     };
     // The rarer cases are boxed, so that a stream's task stays small.
     match result {
-        Ok(request) if request.target.kind == TargetKind::Connect => {
-            router.route_stream(socket, request).await?
-        }
-        Ok(request) => Box::pin(serve_lookup(&router, socket, request)).await,
+        Ok(request) => router.route_stream(socket, request).await?,
         Err(RequestError::PlainHttp { received }) => {
             Box::pin(serve_plain_http(router, socket, received)).await?
         }
@@ -101,7 +96,8 @@ async fn reply_at_limit(
     result: Result<Request, RequestError>,
     cause: DescriptorShortage,
 ) -> io::Result<()> {
-    let encode_failure = |protocol: Protocol| protocol.encode_failure(OpenError::NoCircuit, cause);
+    let encode_failure =
+        |protocol: Protocol| protocol.encode_failure(FailureKind::NoCircuit, cause);
     let reply = match result {
         Ok(request) => encode_failure(request.protocol),
         Err(RequestError::PlainHttp { .. }) => encode_failure(Protocol::PlainHttp),

@@ -1,4 +1,9 @@
 use super::*;
+use crate::server::serve_proxy;
+
+fn create_target(host: &str, port: u16) -> Target {
+    parse_target(host.as_bytes(), port, Command::Connect).unwrap()
+}
 
 /// Returns the outcome of `input`, and all bytes that the application would receive.
 async fn submit_request(input: &[u8]) -> (Option<Request>, Vec<u8>) {
@@ -141,11 +146,11 @@ async fn http_rejects_invalid_requests_with_a_status() {
 #[test]
 fn open_errors_have_the_documented_codes() {
     let cases = [
-        (OpenError::NoCircuit, 1, b"503"),
-        (OpenError::NotPermitted, 2, b"403"),
-        (OpenError::HostUnreachable, 4, b"502"),
-        (OpenError::ConnectionRefused, 5, b"502"),
-        (OpenError::Timeout, 6, b"504"),
+        (FailureKind::NoCircuit, 1, b"503"),
+        (FailureKind::NotPermitted, 2, b"403"),
+        (FailureKind::HostUnreachable, 4, b"502"),
+        (FailureKind::ConnectionRefused, 5, b"502"),
+        (FailureKind::Timeout, 6, b"504"),
     ];
     for (error, socks_code, http_status) in cases {
         assert_eq!(Protocol::Socks5.encode_failure(error, "")[1], socks_code);
@@ -159,7 +164,7 @@ fn open_errors_have_the_documented_codes() {
 #[tokio::test]
 async fn http_reads_an_ipv6_address_without_brackets() {
     let (request, _) = submit_request(b"CONNECT fd09::1:8080 HTTP/1.0\r\n\r\n").await;
-    assert_eq!(request.unwrap().target, Target::new("fd09::1", 8080));
+    assert_eq!(request.unwrap().target, create_target("fd09::1", 8080));
 }
 
 #[tokio::test]
@@ -177,7 +182,7 @@ async fn socks4_reads_addresses_names_and_the_user_id() {
         ),
     ] {
         let request = submit_request(input).await.0.unwrap();
-        assert!(request.target == Target::new(host, 80) && request.credentials == credentials);
+        assert!(request.target == create_target(host, 80) && request.credentials == credentials);
         assert_eq!(request.early_data, b"hello");
     }
 }

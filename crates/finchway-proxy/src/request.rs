@@ -1,26 +1,14 @@
-//! The proxy for applications: SOCKS4, SOCKS4a, SOCKS5, HTTP CONNECT and plain HTTP on one port.
+//! An application's request and the replies to it, in any of the protocols.
 
-mod descriptors;
-mod http;
-mod lookup;
-mod outcomes;
-mod plain_http;
-mod router;
-mod server;
-mod socks4;
-mod socks5;
-pub(crate) mod target;
 #[cfg(test)]
 mod tests;
 
 use std::{fmt::Display, io, net::Ipv4Addr, time::Duration};
 
-use finchway_protocol::message::Target;
+use finchway_client::{FailureKind, IsolationToken, NameAccess, canonicalize_host};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 
-pub use self::outcomes::{OUTCOME_COMMAND, UNKNOWN_STREAM_REPLY};
-pub(crate) use self::server::serve_proxy;
-use crate::NameAccess;
+use crate::{http, socks4, socks5};
 
 /// The SOCKS5 username that selects [`Protocol::Socks5WithCause`].
 pub const CONNECT_USERNAME: &str = "finchway-connect";
@@ -34,10 +22,10 @@ pub const CONNECT_USERNAME: &str = "finchway-connect";
 pub const PRIVATE_PASSWORD_SUFFIX: &str = "+private";
 
 /// How long an application may take to send a request.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How long a rejected application gets to read the reply and close its side.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Protocol {
@@ -63,13 +51,25 @@ pub enum Credentials {
     Http(Vec<u8>),
     /// The application may have credentials, which it would send only after a challenge.
     Withheld,
-    /// Replaces [`Self::Withheld`] with a value that no other stream has.
-    Unique(u128),
 }
 
 impl Credentials {
+    /// Returns a child of `parent` that only streams with equal credentials have.
+    pub fn derive_token(&self, parent: &IsolationToken) -> IsolationToken {
+        match self {
+            Self::None => parent.clone(),
+            Self::Socks4(user_id) => parent.derive_child(b"socks4").derive_child(user_id),
+            Self::Socks5 { username, password } => parent
+                .derive_child(b"socks5")
+                .derive_child(username)
+                .derive_child(password),
+            Self::Http(value) => parent.derive_child(b"http").derive_child(value),
+            Self::Withheld => IsolationToken::generate(),
+        }
+    }
+
     /// Returns the password by which `finchway connect` names its stream.
-    fn get_connect_password(&self) -> Option<&[u8]> {
+    pub fn get_connect_password(&self) -> Option<&[u8]> {
         match self {
             Self::Socks5 { username, password } if username == CONNECT_USERNAME.as_bytes() => {
                 Some(password)
@@ -77,6 +77,31 @@ impl Credentials {
             _ => None,
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Command {
+    Connect,
+    Resolve,
+    ResolvePointer,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Target {
+    /// In canonical form.
+    pub host: String,
+    pub port: u16,
+    pub command: Command,
+}
+
+/// Returns `None` if `host` cannot name a host.
+pub fn parse_target(host: &[u8], port: u16, command: Command) -> Option<Target> {
+    let host = canonicalize_host(str::from_utf8(host).ok()?)?;
+    Some(Target {
+        host,
+        port,
+        command,
+    })
 }
 
 /// Set once the application has gone, to whether it has closed its socket instead of aborting.
@@ -107,21 +132,6 @@ pub enum RequestError {
     Io(#[from] io::Error),
 }
 
-/// Why a valid request was not served.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum OpenError {
-    #[error("no relay has capacity, or no path exists")]
-    NoCircuit,
-    #[error("the exit policy, or the endpoint's authorized_clients, rejects the request")]
-    NotPermitted,
-    #[error("the host was not found or is unreachable")]
-    HostUnreachable,
-    #[error("connection refused by the destination")]
-    ConnectionRefused,
-    #[error("the connection to the destination timed out")]
-    Timeout,
-}
-
 impl Protocol {
     pub fn encode_success(self) -> Vec<u8> {
         match self {
@@ -132,7 +142,7 @@ impl Protocol {
         }
     }
 
-    pub fn encode_failure(self, kind: OpenError, cause: impl Display) -> Vec<u8> {
+    pub fn encode_failure(self, kind: FailureKind, cause: impl Display) -> Vec<u8> {
         match self {
             Self::Socks4 => socks4::REJECTION.into(),
             Self::Socks5 => socks5::encode_result(Err(kind)),
@@ -180,7 +190,7 @@ pub async fn read_request(
 /// Writes `reply` and closes `socket`.
 ///
 /// Closing with unread input would send a reset, which can discard the reply before it is read.
-pub(crate) async fn reject_request(mut socket: impl AsyncRead + AsyncWrite + Unpin, reply: &[u8]) {
+pub async fn reject_request(mut socket: impl AsyncRead + AsyncWrite + Unpin, reply: &[u8]) {
     let close_gracefully = async {
         socket.write_all(reply).await?;
         socket.shutdown().await?;

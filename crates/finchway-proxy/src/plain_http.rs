@@ -10,6 +10,7 @@ mod head;
 
 use std::{io, sync::Arc};
 
+use finchway_client::NameAccess;
 use http::StatusCode;
 use tokio::{net::TcpStream, time::sleep};
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -19,12 +20,11 @@ use self::{
     exchange::{Progress, run_exchange},
     head::{RequestHead, Route, parse_request, read_head},
 };
-use super::{
-    Departure, Protocol, REQUEST_TIMEOUT, Request,
+use crate::{
     http::{MAX_HEAD_BYTES, encode_error},
+    request::{Departure, Protocol, REQUEST_TIMEOUT, Request},
     router::{InternalDescriptor, Router},
 };
-use crate::NameAccess;
 
 /// The stream of a request, which the next one reuses if its route is the same.
 struct Upstream {

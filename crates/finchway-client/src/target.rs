@@ -4,17 +4,38 @@ use std::net::IpAddr;
 
 use finchway_protocol::message::{MAX_HOST_LENGTH, Target, TargetKind};
 
-use super::OpenError;
 use crate::destination::get_endpoint_name;
 
-/// Returns the canonical form of a requested `host`, or `None` if it cannot name a host.
-pub fn parse_target(host: &[u8], port: u16, kind: TargetKind) -> Option<Target> {
-    let host = canonicalize_host(str::from_utf8(host).ok()?)?;
-    let port = if kind == TargetKind::Connect { port } else { 0 };
-    Some(Target { host, port, kind })
+/// Why no exit may learn of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TargetError {
+    #[error("host not found: the host is neither an IP address nor a valid name")]
+    InvalidHost,
+    #[error("host not found: .onion names exist only in Tor")]
+    OnionName,
+    #[error("an endpoint has no IP address")]
+    EndpointLookup,
+    #[error("no exit policy allows port 0")]
+    ZeroPort,
 }
 
-/// Returns `None` if `host` cannot name a host.
+/// Every request passes through this function, so no front end can leak a local name.
+pub fn create_target(host: &str, port: u16, kind: TargetKind) -> Result<Target, TargetError> {
+    let host = canonicalize_host(host).ok_or(TargetError::InvalidHost)?;
+    let is_connect = kind == TargetKind::Connect;
+    let is_endpoint = get_endpoint_name(&host).is_some();
+    if is_onion_name(&host) {
+        Err(TargetError::OnionName)
+    } else if !is_connect && is_endpoint {
+        Err(TargetError::EndpointLookup)
+    } else if is_connect && !is_endpoint && port == 0 {
+        Err(TargetError::ZeroPort)
+    } else {
+        Ok(Target { host, port, kind })
+    }
+}
+
+/// Returns the form of `host` that a client sends, or `None` if it cannot name a host.
 pub fn canonicalize_host(host: &str) -> Option<String> {
     let bracket_content = host
         .strip_prefix('[')
@@ -35,30 +56,12 @@ pub fn is_onion_name(host: &str) -> bool {
     host.trim_end_matches('.').rsplit('.').next() == Some("onion")
 }
 
-/// Returns why no exit may learn of `target`, if that is so.
-pub fn find_rejection_cause(target: &Target) -> Option<(OpenError, &'static str)> {
-    let is_connect = target.kind == TargetKind::Connect;
-    let is_endpoint = get_endpoint_name(&target.host).is_some();
-    if is_onion_name(&target.host) {
-        Some((
-            OpenError::HostUnreachable,
-            "host not found: .onion names exist only in Tor",
-        ))
-    } else if !is_connect && is_endpoint {
-        Some((OpenError::HostUnreachable, "an endpoint has no IP address"))
-    } else if is_connect && !is_endpoint && target.port == 0 {
-        Some((OpenError::NotPermitted, "no exit policy allows port 0"))
-    } else {
-        None
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn parse_host(host: impl AsRef<[u8]>) -> Option<Target> {
-        parse_target(host.as_ref(), 80, TargetKind::Connect)
+    fn parse_host(host: &str) -> Result<Target, TargetError> {
+        create_target(host, 80, TargetKind::Connect)
     }
 
     #[test]
@@ -75,20 +78,21 @@ mod tests {
 
     #[test]
     fn accepts_port_0_only_for_an_endpoint() {
-        assert!(find_rejection_cause(&Target::new("home.finch", 0)).is_none());
-        assert!(find_rejection_cause(&Target::new("home.test", 0)).is_some());
+        let find_error = |host| create_target(host, 0, TargetKind::Connect).err();
+        assert_eq!(find_error("home.finch"), None);
+        assert_eq!(find_error("home.test"), Some(TargetError::ZeroPort));
     }
 
     #[test]
     fn rejects_malformed_hosts() {
-        for host in [&b""[..], b"a b", b"a\0b", b"a\r\n", b"\xff", &[b'a'; 256]] {
-            assert!(parse_host(host).is_none(), "{host:?}");
+        for host in ["", "a b", "a\0b", "a\r\n", "\u{fffd}", &"a".repeat(256)] {
+            assert_eq!(parse_host(host), Err(TargetError::InvalidHost), "{host:?}");
         }
     }
 
     #[test]
     fn rejects_every_spelling_of_an_onion_name() {
-        let is_rejected = |host| find_rejection_cause(&parse_host(host).unwrap()).is_some();
+        let is_rejected = |host| parse_host(host) == Err(TargetError::OnionName);
         assert!(
             ["a.onion", "www.A.ONION.", "onion", "a。ｏnion"]
                 .into_iter()

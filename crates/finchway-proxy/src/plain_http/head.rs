@@ -2,15 +2,13 @@
 
 use std::io;
 
-use finchway_protocol::message::{Target, TargetKind};
 use http::{HeaderName, StatusCode, Uri, uri::Scheme};
 use httparse::{Header, ParserConfig};
 
 use super::{body::Framing, connection::Connection};
-use crate::proxy::{
-    Credentials,
+use crate::{
     http::{allocate_headers, get_credentials},
-    target::parse_target,
+    request::{Command, Credentials, Target, parse_target},
 };
 
 const HOP_BY_HOP_HEADERS: [&str; 6] = [
@@ -282,7 +280,7 @@ fn split_url(url: &str) -> Option<(Target, &str, String)> {
         "" | ":" => 80,
         _ => uri.port_u16()?,
     };
-    let target = parse_target(host.as_bytes(), port, TargetKind::Connect)?;
+    let target = parse_target(host.as_bytes(), port, Command::Connect)?;
     let path = format!("/{}", path.strip_prefix('/').unwrap_or(path));
     Some((target, host_and_port, path))
 }

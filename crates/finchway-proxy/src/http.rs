@@ -2,11 +2,11 @@
 
 use std::net::IpAddr;
 
-use finchway_protocol::message::{Target, TargetKind};
+use finchway_client::FailureKind;
 use http::StatusCode;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
 
-use super::{Credentials, OpenError, RequestError, target::parse_target};
+use crate::request::{Command, Credentials, RequestError, Target, parse_target};
 
 pub const CONNECT_SUCCESS: &[u8] = b"HTTP/1.1 200 Connection established\r\n\r\n";
 
@@ -77,17 +77,17 @@ pub fn get_credentials(headers: &[httparse::Header]) -> Credentials {
 /// The port is mandatory, so an IPv6 address without brackets, as Python sends it, is unambiguous.
 fn parse_authority(text: &str) -> Option<Target> {
     let (host, port) = text.rsplit_once(':')?;
-    let target = parse_target(host.as_bytes(), port.parse().ok()?, TargetKind::Connect)?;
+    let target = parse_target(host.as_bytes(), port.parse().ok()?, Command::Connect)?;
     let is_host = !host.contains([':', '/', '@']) || target.host.parse::<IpAddr>().is_ok();
     is_host.then_some(target)
 }
 
-pub fn encode_failure(kind: OpenError, cause: &str) -> Vec<u8> {
+pub fn encode_failure(kind: FailureKind, cause: &str) -> Vec<u8> {
     let status = match kind {
-        OpenError::NoCircuit => StatusCode::SERVICE_UNAVAILABLE,
-        OpenError::NotPermitted => StatusCode::FORBIDDEN,
-        OpenError::HostUnreachable | OpenError::ConnectionRefused => StatusCode::BAD_GATEWAY,
-        OpenError::Timeout => StatusCode::GATEWAY_TIMEOUT,
+        FailureKind::NoCircuit => StatusCode::SERVICE_UNAVAILABLE,
+        FailureKind::NotPermitted => StatusCode::FORBIDDEN,
+        FailureKind::HostUnreachable | FailureKind::ConnectionRefused => StatusCode::BAD_GATEWAY,
+        FailureKind::Timeout => StatusCode::GATEWAY_TIMEOUT,
     };
     encode_error(status, cause)
 }

@@ -18,7 +18,7 @@ use super::{
     connection::Connection,
     head::{RequestHead, Reuse, read_head},
 };
-use crate::proxy::Departure;
+use crate::request::Departure;
 
 /// Above the limits of curl and browsers.
 const MAX_RESPONSE_HEAD_BYTES: usize = 512 * 1024;

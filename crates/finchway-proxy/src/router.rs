@@ -16,14 +16,12 @@ use tokio::{
     time::timeout,
 };
 
-use super::{
-    Credentials, Request,
+use crate::{
     descriptors::{DescriptorPermit, acquire_descriptor, get_slot_count, revoke_permit},
     outcomes::Outcomes,
-    reject_request,
-    target::find_rejection_cause,
+    request::Request,
+    tasks::TaskGroup,
 };
-use crate::tasks::TaskGroup;
 
 /// A local application sends its request sooner, so at the descriptor limit an older connection goes.
 const MIN_EVICTION_AGE: Duration = Duration::from_millis(100);
@@ -93,13 +91,6 @@ impl Router {
     }
 
     pub async fn route_stream(&self, socket: TcpStream, mut request: Request) -> io::Result<()> {
-        if let Some((kind, cause)) = find_rejection_cause(&request.target) {
-            reject_request(socket, &request.protocol.encode_failure(kind, cause)).await;
-            return Ok(());
-        }
-        if request.credentials == Credentials::Withheld {
-            request.credentials = Credentials::Unique(rand::random());
-        }
         let Some(password) = request.credentials.get_connect_password().map(Vec::from) else {
             return (self.serve_stream)(socket, request).await;
         };

@@ -22,7 +22,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::proxy::CLOSE_TIMEOUT;
+use crate::request::CLOSE_TIMEOUT;
 
 const READ_BYTES: usize = 64 * 1024;
 

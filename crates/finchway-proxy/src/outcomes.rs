@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::socks5::{Reply, UNSPECIFIED_HOST, encode_reply};
+use crate::socks5::{Reply, UNSPECIFIED_HOST, encode_reply};
 
 /// Unassigned in RFC 1928, and not one of Tor's.
 pub const OUTCOME_COMMAND: u8 = 0xfc;

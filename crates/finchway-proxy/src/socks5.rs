@@ -2,14 +2,13 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use finchway_protocol::message::{Target, TargetKind};
+use finchway_client::{FailureKind, NameAccess};
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use super::{
-    Credentials, OUTCOME_COMMAND, OpenError, PRIVATE_PASSWORD_SUFFIX, RequestError,
-    target::parse_target,
+use crate::{
+    outcomes::OUTCOME_COMMAND,
+    request::{Command, Credentials, PRIVATE_PASSWORD_SUFFIX, RequestError, Target, parse_target},
 };
-use crate::NameAccess;
 
 const VERSION: u8 = 5;
 const PASSWORD_VERSION: u8 = 1;
@@ -52,23 +51,23 @@ pub async fn read_target(
         let password = password.to_vec();
         return Err(RequestError::OutcomeQuery { password });
     }
-    let kind = parse_command(command).ok_or_else(|| reject_with(Reply::CommandNotSupported))?;
+    let command = parse_command(command).ok_or_else(|| reject_with(Reply::CommandNotSupported))?;
     let host = match address_type {
         ADDRESS_IPV4 => Ipv4Addr::from(socket.read_u32().await?).to_string().into(),
         ADDRESS_IPV6 => Ipv6Addr::from(socket.read_u128().await?).to_string().into(),
         ADDRESS_NAME => read_field(socket).await?,
         _ => return Err(reject_with(Reply::AddressTypeNotSupported)),
     };
-    let target = parse_target(&host, socket.read_u16().await?, kind);
+    let target = parse_target(&host, socket.read_u16().await?, command);
     target.ok_or_else(|| reject_with(Reply::HostUnreachable))
 }
 
 /// SOCKS4 has the same codes.
-pub fn parse_command(code: u8) -> Option<TargetKind> {
+pub fn parse_command(code: u8) -> Option<Command> {
     match code {
-        1 => Some(TargetKind::Connect),
-        0xf0 => Some(TargetKind::Resolve),
-        0xf1 => Some(TargetKind::ResolvePointer),
+        1 => Some(Command::Connect),
+        0xf0 => Some(Command::Resolve),
+        0xf1 => Some(Command::ResolvePointer),
         _ => None,
     }
 }
@@ -115,14 +114,14 @@ async fn read_field(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>
     Ok(field)
 }
 
-pub fn encode_result(result: Result<(), OpenError>) -> Vec<u8> {
+pub fn encode_result(result: Result<(), FailureKind>) -> Vec<u8> {
     let reply = match result {
         Ok(()) => Reply::Succeeded,
-        Err(OpenError::NoCircuit) => Reply::GeneralFailure,
-        Err(OpenError::NotPermitted) => Reply::ConnectionNotAllowed,
-        Err(OpenError::HostUnreachable) => Reply::HostUnreachable,
-        Err(OpenError::ConnectionRefused) => Reply::ConnectionRefused,
-        Err(OpenError::Timeout) => Reply::TtlExpired,
+        Err(FailureKind::NoCircuit) => Reply::GeneralFailure,
+        Err(FailureKind::NotPermitted) => Reply::ConnectionNotAllowed,
+        Err(FailureKind::HostUnreachable) => Reply::HostUnreachable,
+        Err(FailureKind::ConnectionRefused) => Reply::ConnectionRefused,
+        Err(FailureKind::Timeout) => Reply::TtlExpired,
     };
     encode_reply(reply, UNSPECIFIED_HOST)
 }

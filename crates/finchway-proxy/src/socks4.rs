@@ -2,10 +2,12 @@
 
 use std::{io::ErrorKind, net::Ipv4Addr};
 
-use finchway_protocol::message::Target;
 use tokio::io::{self, AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
 
-use super::{Credentials, RequestError, socks5::parse_command, target::parse_target};
+use crate::{
+    request::{Credentials, RequestError, Target, parse_target},
+    socks5::parse_command,
+};
 
 const MAX_FIELD_BYTES: u64 = 1024;
 
@@ -22,7 +24,7 @@ pub async fn read_request(
         [0, 0, 0, 1..=255] => read_field(socket).await?,
         _ => address.to_string().into(),
     };
-    let target = parse_command(command).and_then(|kind| parse_target(&host, port, kind));
+    let target = parse_command(command).and_then(|command| parse_target(&host, port, command));
     let target = target.ok_or(RequestError::Rejected {
         reply: REJECTION.into(),
     })?;

@@ -1,0 +1,109 @@
+//! Streams that the caller reads and writes itself.
+
+use std::{
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use finchway_protocol::message::{Target, TargetKind};
+use finchway_transport::socket_pair::create_socket_pair;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+    sync::SetOnce,
+};
+
+use super::ClientCore;
+use crate::{
+    driver::StreamTask, failure::StreamFailure, options::StreamOptions, target::create_target,
+};
+
+type ResultCell = SetOnce<Result<(), StreamFailure>>;
+
+/// An open stream. It survives the loss of its circuit, and ends as a TCP connection does: a shutdown
+/// closes only the sending direction, and a broken stream gives an error after all received data.
+pub struct DataStream {
+    io: TcpStream,
+    result: Arc<ResultCell>,
+}
+
+impl ClientCore {
+    /// Opens a stream to `host`, which is an IP address, a name that the exit resolves, or an
+    /// endpoint's name. Returns once the destination has accepted the connection.
+    pub async fn connect(
+        &self,
+        host: &str,
+        port: u16,
+        options: &StreamOptions,
+    ) -> Result<DataStream, StreamFailure> {
+        let target = create_target(host, port, TargetKind::Connect)?;
+        self.open_data_stream(target, options).await
+    }
+
+    pub(super) async fn open_data_stream(
+        &self,
+        target: Target,
+        options: &StreamOptions,
+    ) -> Result<DataStream, StreamFailure> {
+        let (io, socket) = create_socket_pair().await?;
+        let mut task = self.start_stream(target, options, |data_path, target| {
+            data_path.create_stream(socket, target, Vec::new(), Vec::new())
+        })?;
+        if let Err(cause) = task.wait_until_open().await {
+            task.abort_stream(&self.0.tasks).await;
+            return Err(self.record_failure(cause));
+        }
+        let result = Arc::new(ResultCell::new());
+        self.0
+            .tasks
+            .spawn_task(self.clone().drive_stream(task, result.clone()));
+        Ok(DataStream { io, result })
+    }
+
+    async fn drive_stream(self, mut task: StreamTask, cell: Arc<ResultCell>) {
+        let result = task.wait_for_result().await;
+        let _ = cell.set(result.map_err(|cause| self.record_failure(cause)));
+        match result {
+            Ok(()) => drop(task.close_socket(&self.0.tasks).await),
+            Err(_) => drop(task.abort_stream(&self.0.tasks).await),
+        }
+    }
+}
+
+impl DataStream {
+    /// Waits until both directions have ended and the destination has acknowledged every byte, or
+    /// returns the cause of a reset. Call it after a shutdown and the end of file, or after an error.
+    pub async fn wait_for_result(&self) -> Result<(), StreamFailure> {
+        self.result.wait().await.clone()
+    }
+}
+
+impl AsyncRead for DataStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for DataStream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.io).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,22 @@
+//! The proxy for applications: SOCKS4, SOCKS4a, SOCKS5, HTTP CONNECT and plain HTTP on one port.
+//!
+//! It reads each request, and then uses only the public API of `finchway-client`.
+
+mod descriptors;
+mod http;
+mod lookup;
+mod outcomes;
+mod plain_http;
+mod proxy;
+mod request;
+mod router;
+mod server;
+mod socks4;
+mod socks5;
+mod tasks;
+
+pub use self::{
+    outcomes::{OUTCOME_COMMAND, UNKNOWN_STREAM_REPLY},
+    proxy::Proxy,
+    request::{CONNECT_USERNAME, PRIVATE_PASSWORD_SUFFIX, read_request},
+};

@@ -1,0 +1,129 @@
+//! One listener, and the hand-over of its requests to a client.
+
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+
+use finchway_client::{ClientCore, IsolationToken, SocketHandover, StreamOptions};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    time::timeout,
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    lookup::serve_lookup,
+    request::{Command, Request, reject_request},
+    server::serve_proxy,
+    tasks::TaskGroup,
+};
+
+/// How long the plain HTTP proxy passes on the responses that it holds when the client shuts down.
+const RESPONSE_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A running proxy. Its streams share no circuit with those of another. Dropping it resets them.
+pub struct Proxy {
+    address: SocketAddr,
+    stop_accepting: CancellationToken,
+    handler: Arc<RequestHandler>,
+}
+
+struct RequestHandler {
+    client: ClientCore,
+    /// The parent of the token of every stream.
+    isolation: IsolationToken,
+    tasks: TaskGroup,
+}
+
+impl Proxy {
+    pub fn start(client: ClientCore, listener: TcpListener) -> io::Result<Self> {
+        let (tasks, stop_accepting) = (TaskGroup::default(), CancellationToken::new());
+        let handler = Arc::new(RequestHandler {
+            client,
+            isolation: IsolationToken::generate(),
+            tasks: tasks.clone(),
+        });
+        let proxy = Self {
+            address: listener.local_addr()?,
+            stop_accepting: stop_accepting.clone(),
+            handler: handler.clone(),
+        };
+        let serve_request = move |socket, request| handler.clone().serve_request(socket, request);
+        let server = serve_proxy(listener, tasks.clone(), serve_request);
+        tasks.spawn_task(async { _ = stop_accepting.run_until_cancelled_owned(server).await });
+        Ok(proxy)
+    }
+
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Stops accepting connections, shuts the client down, and answers the pending requests.
+    pub async fn shut_down(&self) {
+        let RequestHandler { client, tasks, .. } = &*self.handler;
+        self.stop_accepting.cancel();
+        let responses = timeout(RESPONSE_FLUSH_TIMEOUT, tasks.wait_for_shutdown_tokens());
+        let _ = tokio::join!(client.shut_down(), responses);
+        tasks.cancel_tasks();
+        tasks.wait_stopped().await;
+    }
+}
+
+impl Drop for Proxy {
+    fn drop(&mut self) {
+        self.handler.tasks.cancel_tasks();
+    }
+}
+
+impl RequestHandler {
+    async fn serve_request(self: Arc<Self>, socket: TcpStream, request: Request) -> io::Result<()> {
+        // A shutdown fails the request, and would otherwise cancel this task before its reply.
+        let shutdown_token = self.tasks.delay_shutdown();
+        let Request {
+            protocol, target, ..
+        } = request;
+        let options = StreamOptions {
+            isolation: request.credentials.derive_token(&self.isolation),
+            name_access: request.name_access,
+        };
+        if target.command != Command::Connect {
+            // Boxed, so that a stream's task stays small.
+            Box::pin(serve_lookup(
+                &self.client,
+                socket,
+                protocol,
+                &target,
+                &options,
+            ))
+            .await;
+            return Ok(());
+        }
+        let handover = SocketHandover {
+            socket,
+            early_data: request.early_data,
+            success_reply: protocol.encode_success(),
+        };
+        let mut stream = self
+            .client
+            .connect_socket(&target.host, target.port, &options, handover);
+        if let Some(departure) = request.departure {
+            tokio::select! {
+                _ = stream.wait_for_result() => {}
+                is_orderly = departure.wait() => stream.stop_receiving(*is_orderly),
+            }
+        }
+        if let Err(failure) = stream.wait_for_result().await {
+            if let Some(socket) = stream.abort().await {
+                reject_request(
+                    socket,
+                    &protocol.encode_failure(failure.get_kind(), &failure),
+                )
+                .await;
+            }
+            return Err(io::Error::other(failure));
+        }
+        if let Some(sender) = request.completion_sender {
+            let _ = sender.send(());
+        }
+        drop(shutdown_token);
+        stream.close().await.map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,271 @@
+//! `finchway-client` within the test's own process, against real relays.
+
+use std::{
+    io::{ErrorKind, Read, Write},
+    net::{IpAddr, Ipv4Addr, TcpListener, TcpStream},
+    sync::Arc,
+    time::Duration,
+};
+
+use finchway_client::{
+    ClientCore, ClientEvent, ClientSettings, DataStream, EndpointAddress, FailureKind,
+    IsolationToken, NameAccess, StreamError, StreamFailure, StreamOptions,
+};
+use finchway_directory::{AuthorityAddress, DirectorySettings};
+use finchway_protocol::message::HopAddress;
+use finchway_storage::DataDirectory;
+use socket2::SockRef;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::broadcast::Receiver,
+    time::{sleep, timeout},
+};
+
+use crate::support::*;
+
+/// Runs `test` with a ready client of `testnet`, whose endpoints are private.
+fn run_with_client(testnet: &Testnet, test: impl AsyncFnOnce(&ClientCore)) {
+    let authorities = testnet
+        .manifest
+        .authorities
+        .iter()
+        .map(|entry| AuthorityAddress {
+            address: entry.address.unwrap(),
+            identity: entry.identity,
+        });
+    let endpoints = testnet
+        .manifest
+        .endpoints
+        .iter()
+        .map(|entry| EndpointAddress {
+            hostname: entry.hostname.clone().unwrap(),
+            address: HopAddress::Socket(entry.address.unwrap()),
+            identity: entry.identity,
+            allow_any_program: false,
+        });
+    let settings = ClientSettings {
+        directory: DirectorySettings::new(authorities.collect(), true),
+        paths: Default::default(),
+        endpoints: endpoints.collect(),
+        data_path: Default::default(),
+    };
+    let data_directory = DataDirectory::open(testnet.directory.path().join("library")).unwrap();
+    let run_test = async {
+        let client = ClientCore::start(&settings, Arc::new(data_directory)).unwrap();
+        client.wait_until_ready().await;
+        test(&client).await;
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime
+        .block_on(async { timeout(TIMEOUT, run_test).await })
+        .unwrap();
+}
+
+async fn connect_loopback(client: &ClientCore, port: u16) -> DataStream {
+    let options = StreamOptions::default();
+    client.connect("127.0.0.1", port, &options).await.unwrap()
+}
+
+async fn receive_stream_event(events: &mut Receiver<ClientEvent>) -> ClientEvent {
+    loop {
+        match events.recv().await.unwrap() {
+            ClientEvent::ReadinessChanged { .. } => {}
+            event => return event,
+        }
+    }
+}
+
+fn list_stream_counts(client: &ClientCore) -> Vec<usize> {
+    let circuits = client.get_status().circuits.into_iter();
+    let counts = circuits.map(|circuit| circuit.stream_count);
+    counts.filter(|&count| count > 0).collect()
+}
+
+#[test]
+fn stream_survives_the_loss_of_its_middle_and_reports_each_step() {
+    let (port, testnet) = (start_echo_server().port(), Testnet::start(&["--relays=6"]));
+    run_with_client(&testnet, async |client| {
+        let mut events = client.subscribe();
+        let mut stream = connect_loopback(client, port).await;
+        let circuits = client.get_status().circuits;
+        let circuit = circuits
+            .iter()
+            .find(|circuit| circuit.stream_count == 1)
+            .unwrap();
+        let middle = testnet
+            .list_nodes()
+            .find(|node| node.identity == circuit.path[1].identity);
+        kill_node(middle.unwrap());
+
+        let (mut reader, mut writer) = tokio::io::split(&mut stream);
+        let mut received = Vec::new();
+        let upload = async {
+            writer.write_all(&PAYLOAD).await?;
+            writer.shutdown().await
+        };
+        tokio::try_join!(upload, reader.read_to_end(&mut received)).unwrap();
+        assert_is_payload(&received);
+        stream.wait_for_result().await.unwrap();
+
+        let mut history = Vec::new();
+        while !matches!(history.last(), Some(ClientEvent::StreamEnded { .. })) {
+            history.push(receive_stream_event(&mut events).await);
+        }
+        history.dedup();
+        let (id, host) = (0, "127.0.0.1".into());
+        let expected = [
+            ClientEvent::StreamRequested { id, host, port },
+            ClientEvent::StreamOpened { id },
+            ClientEvent::StreamMoved { id },
+            ClientEvent::StreamEnded { id, result: Ok(()) },
+        ];
+        assert_eq!(history, expected);
+    });
+}
+
+#[test]
+fn failures_are_typed_and_a_reset_follows_its_data() {
+    let ((server, connections), closed_port) =
+        (start_accepting_server(), ReservedPort::reserve().unwrap());
+    run_with_client(&Testnet::start_with_endpoint(server), async |client| {
+        let closed_port = closed_port.address.port();
+        for (host, port, name_access, expected) in [
+            (
+                "127.0.0.1",
+                closed_port,
+                NameAccess::Public,
+                FailureKind::ConnectionRefused,
+            ),
+            ("a.test", 0, NameAccess::Public, FailureKind::NotPermitted),
+            (
+                "A.Onion.",
+                80,
+                NameAccess::Public,
+                FailureKind::HostUnreachable,
+            ),
+            (
+                "service.finch",
+                80,
+                NameAccess::Public,
+                FailureKind::HostUnreachable,
+            ),
+            // The endpoint's `authorized_clients` lacks this client.
+            (
+                "service.finch",
+                80,
+                NameAccess::Private,
+                FailureKind::NotPermitted,
+            ),
+        ] {
+            let options = StreamOptions {
+                name_access,
+                ..StreamOptions::default()
+            };
+            let failure = client.connect(host, port, &options).await.err().unwrap();
+            assert_eq!(failure.get_kind(), expected, "{host}: {failure}");
+        }
+
+        let mut stream = connect_loopback(client, server.port()).await;
+        let mut destination = connections.recv_timeout(TIMEOUT).unwrap();
+        destination.write_all(b"part").unwrap();
+        reset_after_delivery(destination);
+        let mut received = Vec::new();
+        let error = stream.read_to_end(&mut received).await.unwrap_err();
+        assert_eq!(
+            (&received[..], error.kind()),
+            (&b"part"[..], ErrorKind::ConnectionReset)
+        );
+        let failure = stream.wait_for_result().await.unwrap_err();
+        assert!(matches!(
+            failure,
+            StreamFailure::Stream {
+                cause: StreamError::ConnectionReset,
+                ..
+            }
+        ));
+
+        let _stream = connect_loopback(client, server.port()).await;
+        client.shut_down().await;
+        let result = connections.recv_timeout(TIMEOUT).unwrap().read(&mut [0]);
+        assert_eq!(result.unwrap_err().kind(), ErrorKind::ConnectionReset);
+        let failure = client
+            .resolve("a.test", &StreamOptions::default())
+            .await
+            .unwrap_err();
+        assert!(matches!(
+            failure,
+            StreamFailure::Stream {
+                cause: StreamError::ShuttingDown,
+                ..
+            }
+        ));
+    });
+}
+
+#[test]
+fn only_equal_tokens_share_a_circuit() {
+    let port = start_echo_server().port();
+    run_with_client(&Testnet::start_minimal(), async |client| {
+        let (token, mut streams) = (IsolationToken::generate(), Vec::new());
+        for isolation in [token.clone(), token.derive_child(b""), token] {
+            let options = StreamOptions {
+                isolation,
+                ..StreamOptions::default()
+            };
+            streams.push(client.connect("localhost", port, &options).await.unwrap());
+        }
+        let mut counts = list_stream_counts(client);
+        counts.sort();
+        assert_eq!(counts, [1, 2]);
+    });
+}
+
+#[test]
+fn cancelled_connect_leaves_no_stream() {
+    // A listener with a full backlog drops further SYN segments.
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    SockRef::from(&listener).listen(0).unwrap();
+    let address = listener.local_addr().unwrap();
+    let _queued_connection = TcpStream::connect(address).unwrap();
+    run_with_client(&Testnet::start_minimal(), async |client| {
+        let wait_for_counts = async |expected: &[usize]| {
+            while list_stream_counts(client) != expected {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::select! {
+            _ = connect_loopback(client, address.port()) => panic!("the stream has opened"),
+            () = wait_for_counts(&[1]) => {}
+        }
+        // Shorter than the timeout of an open, which would remove the stream too.
+        timeout(Duration::from_secs(15), wait_for_counts(&[]))
+            .await
+            .unwrap();
+    });
+}
+
+#[test]
+fn exit_resolves_names_and_addresses() {
+    run_with_client(&Testnet::start_minimal(), async |client| {
+        let (options, loopback) = (StreamOptions::default(), IpAddr::from(Ipv4Addr::LOCALHOST));
+        assert!(
+            client
+                .resolve("localhost", &options)
+                .await
+                .unwrap()
+                .contains(&loopback)
+        );
+        assert_eq!(
+            client.resolve_address(loopback, &options).await.unwrap(),
+            "localhost"
+        );
+        let failure = client.resolve("a.invalid", &options).await.unwrap_err();
+        assert!(matches!(
+            failure,
+            StreamFailure::Stream {
+                cause: StreamError::HostNotFound,
+                ..
+            }
+        ));
+    });
+}
