@@ -8,7 +8,7 @@ use finchway_protocol::{
     identity::IdentityKey,
     message::{ControlMessage, Message},
     onion::CircuitToken,
-    reason::{ExtendFailure, RefusalReason},
+    reason::{ExtendFailure, RefusalReason, TeardownReason},
 };
 use finchway_transport::{
     Circuit, CircuitEvent,
@@ -206,6 +206,12 @@ async fn an_exit_passes_on_an_unknown_reason_and_a_reply_of_the_largest_size() {
         };
         let answer = exchange_extend(&circuit, request).await;
         assert_eq!(answer, ControlMessage::Extended(handshake.clone()));
+        // The client's input filter has accepted the large cell.
+        circuit.close();
+        assert_ne!(
+            circuit.wait_closed().await.reason,
+            TeardownReason::ProtocolViolation
+        );
     };
     tokio::join!(run_with_timeout(serve_link), request_circuits);
 }
