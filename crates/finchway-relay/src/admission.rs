@@ -12,7 +12,10 @@ mod uplink;
 
 use std::{sync::Arc, time::Instant};
 
-use finchway_protocol::reason::{RefusalReason, ResetReason};
+use finchway_protocol::{
+    hop::HopRole,
+    reason::{RefusalReason, ResetReason},
+};
 use finchway_transport::{
     DataPath,
     listener::{count_reserved_descriptors, read_descriptor_limit},
@@ -33,7 +36,7 @@ use self::{
     policy::{MAX_DESCRIPTORS_PER_CIRCUIT, Refusal, RefusalScope, RequestClass},
     uplink::UplinkTests,
 };
-use crate::{DaemonError, position};
+use crate::DaemonError;
 
 const MIN_UNRESERVED_DESCRIPTORS: usize = 16;
 /// A typical relay has up to 7,000 links.
@@ -154,7 +157,7 @@ impl Admission {
             circuit: ledger.circuits.create_lease(client, request.get_weight()),
             handshake: ledger.handshakes.create_lease(client, UNIT_WEIGHT),
             resume_attempt: None,
-            unauthorized: (request.position == position::ENDPOINT)
+            unauthorized: (request.role == HopRole::Endpoint)
                 .then(|| (ledger.unauthorized_circuits).create_lease(Some(peer), UNIT_WEIGHT)),
         };
         self.admit_request(RequestClass::Circuit(request), Some(peer), create_leases)
@@ -162,8 +165,8 @@ impl Admission {
     }
 
     /// Counts the standby with `lease` as a whole circuit.
-    pub fn activate_standby(&self, lease: &mut Lease, position: u8) -> Result<(), RefusalReason> {
-        let class = RequestClass::Activation { position };
+    pub fn activate_standby(&self, lease: &mut Lease, role: HopRole) -> Result<(), RefusalReason> {
+        let class = RequestClass::Activation { role };
         self.admit_request(class, lease.get_holder(), |_| lease.grow_to_unit())
             .map_err(|refusal| refusal.reason)
     }

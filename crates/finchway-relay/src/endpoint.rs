@@ -15,6 +15,7 @@ use finchway_protocol::{
     handshake::{
         AUTHENTICATION_CONTEXT, HandshakeError, HandshakeReply, HopKeys, OnionKey, answer_handshake,
     },
+    hop::HopRole,
     identity::Identity,
     message::ControlMessage,
     reason::{RefusalReason, ResetReason},
@@ -40,7 +41,6 @@ use crate::{
     AdmissionStatus, DaemonError,
     admission::{Holder, LinkLeases},
     destination_pacer::DestinationPacer,
-    position,
     server::{
         Hop, HopOwner, Peer, PendingAuthorization, Server, add_link, bind_listeners,
         connect_destination, open_stream, retest_full_uplink, start_accepting,
@@ -291,15 +291,18 @@ impl Hop for EndpointState {
         open_links.take(max_count).cloned().collect()
     }
 
-    fn authorize_circuit(&self, _: &Peer, request: &CreateRequest) -> Result<(), RefusalReason> {
+    fn authorize_circuit(
+        &self,
+        _: &Peer,
+        request: &CreateRequest,
+    ) -> Result<HopRole, RefusalReason> {
         let may_resume_streams =
             || request.purpose == CircuitPurpose::Resume && self.server.has_streams();
-        if request.position != position::ENDPOINT {
-            Err(RefusalReason::Role)
-        } else if self.server.is_shutting_down() && !may_resume_streams() {
+        let role = HopRole::for_endpoint(request.position).ok_or(RefusalReason::Role)?;
+        if self.server.is_shutting_down() && !may_resume_streams() {
             Err(RefusalReason::ShuttingDown)
         } else {
-            Ok(())
+            Ok(role)
         }
     }
 

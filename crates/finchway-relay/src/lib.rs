@@ -14,7 +14,6 @@ mod admission;
 mod destination_pacer;
 mod endpoint;
 mod error;
-mod position;
 mod relay;
 mod server;
 mod source_port;

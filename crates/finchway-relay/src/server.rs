@@ -22,6 +22,7 @@ use std::{
 use finchway_protocol::{
     frame::CreateRequest,
     handshake::{HandshakeError, HandshakeReply, HopKeys},
+    hop::HopRole,
     identity::Identity,
     message::ControlMessage,
     reason::RefusalReason,
@@ -100,8 +101,13 @@ pub trait Hop: Send + Sync + 'static {
         async {}
     }
 
-    /// Decides whether `peer` may make `request`, whatever the load. Runs on the data-path thread.
-    fn authorize_circuit(&self, peer: &Peer, request: &CreateRequest) -> Result<(), RefusalReason>;
+    /// Decides whether `peer` may make `request`, whatever the load, and returns this node's role in
+    /// the circuit. Runs on the data-path thread.
+    fn authorize_circuit(
+        &self,
+        peer: &Peer,
+        request: &CreateRequest,
+    ) -> Result<HopRole, RefusalReason>;
 
     fn answer_handshake(
         &self,

@@ -5,7 +5,7 @@ mod tests;
 
 use std::time::Duration;
 
-use finchway_protocol::{frame::CircuitPurpose, reason::RefusalReason};
+use finchway_protocol::{frame::CircuitPurpose, hop::HopRole, reason::RefusalReason};
 use finchway_scheduler::priority::MAX_LOW_RATE_PERCENT;
 
 use super::{
@@ -13,7 +13,6 @@ use super::{
     ledger::Usage,
     pool::{Holder, PoolUsage, TENTH_WEIGHT, UNIT_WEIGHT},
 };
-use crate::position;
 
 /// A client needs one; the rest is for clients behind one NAT and relays on one host.
 const MAX_CONNECTIONS_PER_ADDRESS: usize = 128;
@@ -44,9 +43,9 @@ const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(25);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RequestClass {
     Circuit(CircuitRequest),
-    /// A standby at `position` starts to count as a whole circuit.
+    /// A standby in `role` starts to count as a whole circuit.
     Activation {
-        position: u8,
+        role: HopRole,
     },
     /// A circuit to a full far end, on which a stream can only resume. The streams have nowhere else
     /// to go, and other clients may have taken their lost circuit's slot, so not even `max_circuits` applies.
@@ -68,8 +67,8 @@ pub enum RequestClass {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CircuitRequest {
     pub purpose: CircuitPurpose,
-    /// This node's position in the circuit.
-    pub position: u8,
+    /// This node's role in the circuit.
+    pub role: HopRole,
     /// The peer is one of the operator's own processes, and its link does not cross the uplink.
     pub is_loopback: bool,
 }
@@ -78,7 +77,7 @@ impl CircuitRequest {
     /// Returns whether the peer gets only a share of the circuits and handshakes. Only a guard can tell
     /// clients apart: limiting a relay's share would refuse all the clients behind that relay.
     pub fn has_peer_share(&self) -> bool {
-        self.position == position::GUARD
+        self.role == HopRole::Guard
     }
 
     pub fn get_weight(&self) -> usize {
@@ -104,9 +103,9 @@ impl RequestClass {
     pub fn is_unverified_move(self) -> bool {
         match self {
             Self::Circuit(request) => {
-                request.purpose == CircuitPurpose::Resume && request.position < position::EXIT
+                request.purpose == CircuitPurpose::Resume && request.role.is_guard_or_middle()
             }
-            Self::Activation { position } => position < position::EXIT,
+            Self::Activation { role } => role.is_guard_or_middle(),
             _ => false,
         }
     }
@@ -151,8 +150,8 @@ pub fn decide_admission(
 ) -> Result<(), Refusal> {
     match class {
         RequestClass::Circuit(request) => decide_circuit(capacity, usage, request)?,
-        RequestClass::Activation { position } => {
-            if position < position::EXIT {
+        RequestClass::Activation { role } => {
+            if role.is_guard_or_middle() {
                 check_slot(capacity, usage, class)?;
             }
             let limit = compute_class_limit(capacity, usage, class);
@@ -198,7 +197,7 @@ pub fn decide_admission(
 pub fn find_new_user_refusal(capacity: &Capacity, usage: &Usage) -> Option<RefusalReason> {
     let circuit = RequestClass::Circuit(CircuitRequest {
         purpose: CircuitPurpose::Normal,
-        position: position::GUARD,
+        role: HopRole::Guard,
         is_loopback: false,
     });
     let connection = RequestClass::IncomingConnection {
@@ -225,12 +224,10 @@ fn compute_class_limit(capacity: &Capacity, usage: &Usage, class: RequestClass) 
     let lacks_memory = reason == RefusalReason::Memory;
     let reserve = match class {
         // An activation needs no further memory, so it has a reserve even when that is the limit.
-        Activation {
-            position: ..position::EXIT,
-        } => for_moves,
+        Activation { role } if role.is_guard_or_middle() => for_moves,
         // An exit cannot count the streams that it forwards to an endpoint.
         Activation {
-            position: position::EXIT,
+            role: HopRole::Exit,
         } if !lacks_memory => for_own_streams.max(for_moves),
         Activation { .. } => for_own_streams,
         _ if lacks_memory => 0,
@@ -245,7 +242,7 @@ fn compute_class_limit(capacity: &Capacity, usage: &Usage, class: RequestClass) 
     // Anybody can hold resume attempts, so they must not lock out the clients of a private endpoint.
     let uncounted_attempts = match class {
         Circuit(CircuitRequest {
-            position: position::ENDPOINT,
+            role: HopRole::Endpoint,
             ..
         }) if !lacks_memory => usage.new_resume_attempts.get_used_count(),
         _ => 0,
@@ -267,7 +264,7 @@ fn decide_circuit(
     }
     let class = RequestClass::Circuit(request);
     if request.purpose != CircuitPurpose::Standby {
-        if request.position < position::EXIT {
+        if request.role.is_guard_or_middle() {
             check_slot(capacity, usage, class)?;
         } else if usage.streams.get_used_count() >= capacity.compute_flow_count() {
             return Err(RefusalReason::Streams.into());
@@ -285,7 +282,7 @@ fn decide_circuit(
     // The backlog drains within a second, and an authorized client's circuits leave their share within
     // a round trip, so both refusals are momentary even for a peer at its share.
     let mut result = handshakes.check_unit(HANDSHAKE_LIMIT);
-    if request.position == position::ENDPOINT {
+    if request.role == HopRole::Endpoint {
         // The peer gets only a share of the circuits that are free.
         let unauthorized = usage.unauthorized_circuits;
         let max_count =

@@ -1,4 +1,4 @@
-//! The state that a relay's tasks share, and its rules for who may use it in which position.
+//! The state that a relay's tasks share, and its rules for who may use it in which role.
 
 use std::{
     net::{IpAddr, SocketAddr},
@@ -10,6 +10,7 @@ use finchway_directory::Publisher;
 use finchway_protocol::{
     frame::{CircuitPurpose, CreateRequest},
     handshake::{HandshakeError, HandshakeReply, HopKeys, answer_handshake},
+    hop::{HopRole, MIN_FAR_END_POSITION},
     identity::Identity,
     message::ControlMessage,
     reason::RefusalReason,
@@ -34,7 +35,6 @@ use super::{
 };
 use crate::{
     admission::{Holder, LinkLeases},
-    position,
     server::{Hop, Peer, PendingAuthorization, Server},
 };
 
@@ -186,19 +186,17 @@ impl Hop for RelayState {
         }
     }
 
-    fn authorize_circuit(&self, peer: &Peer, request: &CreateRequest) -> Result<(), RefusalReason> {
-        let is_detour_exit =
-            request.position == position::DETOUR_EXIT && request.purpose == CircuitPurpose::Resume;
-        let role_position = match request.position {
-            position::EXIT if request.purpose == CircuitPurpose::Detour => position::MIDDLE,
-            _ if is_detour_exit => position::EXIT,
-            position => position,
-        };
+    fn authorize_circuit(
+        &self,
+        peer: &Peer,
+        request: &CreateRequest,
+    ) -> Result<HopRole, RefusalReason> {
+        let role = HopRole::for_relay(request.position, request.purpose);
         // A stream cannot move to another exit, so it outlasts the role too. And only the relay itself
         // can tell a client that a stream is gone, as after a restart: a refusal could come from the middle.
         let may_resume_streams = || {
             request.purpose == CircuitPurpose::Resume
-                && role_position == position::EXIT
+                && role == Some(HopRole::Exit)
                 && self.quota.get_exhaustion_age().is_none_or(|age| {
                     age < RESUME_WINDOW && (!self.server.has_streams() || age > MAX_EXPIRY_DELAY)
                 })
@@ -214,12 +212,13 @@ impl Hop for RelayState {
                 .is_some_and(|identity| self.find_relay(&identity).is_some())
         };
         let roles = self.settings.read().roles;
-        match role_position {
-            position::GUARD if roles.guard => Ok(()),
-            position::MIDDLE if roles.middle && is_from_relay() => Ok(()),
-            position::EXIT if (roles.exit || may_resume_streams()) && is_from_relay() => Ok(()),
-            _ => Err(RefusalReason::Role),
-        }
+        let is_served = |role: &HopRole| match role {
+            HopRole::Guard => roles.guard,
+            HopRole::Middle | HopRole::Detour => roles.middle && is_from_relay(),
+            HopRole::Exit => (roles.exit || may_resume_streams()) && is_from_relay(),
+            HopRole::Endpoint => false,
+        };
+        role.filter(is_served).ok_or(RefusalReason::Role)
     }
 
     fn answer_handshake(
@@ -248,7 +247,7 @@ impl Hop for RelayState {
     }
 
     async fn extend_resume_attempt(self: Arc<Self>, circuit: Circuit, request: ControlMessage) {
-        self.answer_requests(circuit, position::EXIT, Some(request))
+        self.answer_requests(circuit, MIN_FAR_END_POSITION, Some(request))
             .await;
     }
 }

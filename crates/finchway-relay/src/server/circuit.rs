@@ -9,6 +9,7 @@ use std::{
 
 use finchway_protocol::{
     frame::{CircuitPurpose, CreateRequest},
+    hop::{HopRole, LAST_POSITION},
     identity::Identity,
     message::ControlMessage,
     reason::{RefusalReason, ResetReason},
@@ -25,10 +26,7 @@ use super::{
     Hop,
     idle_link::{adjust_idle_timeout, enable_keepalive},
 };
-use crate::{
-    admission::{CircuitRequest, Holder, Lease, LinkLeases, ResumeLeases},
-    position,
-};
+use crate::admission::{CircuitRequest, Holder, Lease, LinkLeases, ResumeLeases};
 
 /// A batch wakes the other threads once and its replies share a write; see
 /// `journal/circuit-handshake.md`. It delays the first reply by about 1.5 ms, and only under load.
@@ -91,11 +89,11 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
         circuit: Circuit,
     ) -> Result<Permit, RefusalReason> {
         let hop = self.hop.upgrade().ok_or(RefusalReason::ShuttingDown)?;
-        hop.authorize_circuit(&self.peer, &request)?;
+        let role = hop.authorize_circuit(&self.peer, &request)?;
         let server = hop.get_server();
         let circuit_request = CircuitRequest {
             purpose: request.purpose,
-            position: request.position,
+            role,
             is_loopback: self.is_loopback,
         };
         let result = (server.admission).admit_circuit(circuit_request, self.peer.holder);
@@ -109,7 +107,7 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
         let leases = match result {
             Err(reason)
                 if request.purpose == CircuitPurpose::Resume
-                    && request.position >= position::EXIT
+                    && role.is_far_end()
                     && hop.may_hold_streams() =>
             {
                 server
@@ -123,7 +121,7 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
                 | RefusalReason::Descriptors),
             ) => {
                 // Strangers can fill a private endpoint with circuits, but not with streams.
-                if reason == RefusalReason::Streams || request.position != position::ENDPOINT {
+                if reason == RefusalReason::Streams || role != HopRole::Endpoint {
                     server.sweep_detached_streams();
                 }
                 return Err(reason);
@@ -133,7 +131,7 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
         let permit = Box::new(CircuitPermit {
             hop: self.hop.clone(),
             lease: leases.circuit,
-            position: request.position,
+            role,
         });
         let mut queue = server.pending_handshakes.lock();
         let starts_batch = queue.len().is_multiple_of(MAX_BATCH_SIZE);
@@ -161,7 +159,7 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
 struct CircuitPermit<H> {
     hop: Weak<H>,
     lease: Lease,
-    position: u8,
+    role: HopRole,
 }
 
 impl<H: Hop> Reservation for CircuitPermit<H> {
@@ -172,18 +170,18 @@ impl<H: Hop> Reservation for CircuitPermit<H> {
         let hop = self.hop.upgrade().ok_or(RefusalReason::ShuttingDown)?;
         hop.get_server()
             .admission
-            .activate_standby(&mut self.lease, self.position)
+            .activate_standby(&mut self.lease, self.role)
     }
 
     /// Otherwise a relay that is both guard and exit would be a one-hop proxy for resumed streams.
     fn allows_streams(&self) -> bool {
-        self.position >= position::EXIT
+        !self.role.is_guard_or_middle()
     }
 
     /// A client whose own link has closed has probably exited.
     fn record_link_failure(&self, is_next_link: bool) {
-        if (is_next_link || self.position != position::GUARD)
-            && self.position < position::EXIT
+        if (is_next_link || self.role != HopRole::Guard)
+            && self.role.is_guard_or_middle()
             && self.lease.is_whole()
             && let Some(hop) = self.hop.upgrade()
         {
@@ -279,7 +277,7 @@ async fn serve_resume_attempt(
         message = reject_streams(&circuit) => message,
     };
     match message {
-        Some(request @ ControlMessage::Extend { .. }) if position == position::EXIT => {
+        Some(request @ ControlMessage::Extend { .. }) if position < LAST_POSITION => {
             if hop.get_server().admission.admit_forwarded_move(leases) {
                 return Box::pin(hop.extend_resume_attempt(circuit, request)).await;
             }

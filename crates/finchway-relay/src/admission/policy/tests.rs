@@ -69,7 +69,7 @@ impl Node {
     }
 
     fn find_circuit_refusal(&mut self, purpose: CircuitPurpose) -> Option<RefusalReason> {
-        self.find_refusal(create_circuit_class(purpose, position::MIDDLE))
+        self.find_refusal(create_circuit_class(purpose, HopRole::Middle))
     }
 
     fn find_status_refusal(&mut self) -> Option<RefusalReason> {
@@ -86,25 +86,25 @@ impl Node {
     }
 }
 
-fn create_circuit_class(purpose: CircuitPurpose, position: u8) -> RequestClass {
+fn create_circuit_class(purpose: CircuitPurpose, role: HopRole) -> RequestClass {
     RequestClass::Circuit(CircuitRequest {
         purpose,
-        position,
+        role,
         is_loopback: false,
     })
 }
 
 #[test]
 fn each_class_gets_its_reserve() {
-    let activate_at = |position| RequestClass::Activation { position };
+    let activate_at = |role| RequestClass::Activation { role };
     for (class, expected_count) in [
-        (create_circuit_class(Normal, position::GUARD), 100),
-        (create_circuit_class(Standby, position::GUARD), 110),
-        (create_circuit_class(Resume, position::MIDDLE), 150),
-        (create_circuit_class(Resume, position::EXIT), 100),
-        (activate_at(position::MIDDLE), 150),
-        (activate_at(position::EXIT), 150),
-        (activate_at(position::ENDPOINT), 120),
+        (create_circuit_class(Normal, HopRole::Guard), 100),
+        (create_circuit_class(Standby, HopRole::Guard), 110),
+        (create_circuit_class(Resume, HopRole::Middle), 150),
+        (create_circuit_class(Resume, HopRole::Exit), 100),
+        (activate_at(HopRole::Middle), 150),
+        (activate_at(HopRole::Exit), 150),
+        (activate_at(HopRole::Endpoint), 120),
         (RequestClass::ForwardedMove, 150),
     ] {
         let mut node = Node::new();
@@ -184,7 +184,7 @@ fn uplink_that_has_slowed_limits_the_number_of_new_circuits_only() {
         let mut node = Node::new();
         (node.capacity.uplink_rate, node.capacity.saturated_rate) = (Some(3_584_000), Some(rate));
         assert_eq!(node.capacity.find_slowed_rate().is_some(), rate == 358_400);
-        let class = create_circuit_class(purpose, position::EXIT);
+        let class = create_circuit_class(purpose, HopRole::Exit);
         assert_eq!(node.fill_circuits(class), expected_count);
     }
 }
@@ -237,7 +237,7 @@ fn streams_leave_room_for_the_circuits_that_resume_them() {
         while node.find_refusal(RequestClass::Destination).is_none() {
             node.add_leases(|ledger| &ledger.descriptors, 1);
         }
-        assert!(node.fill_circuits(create_circuit_class(Resume, position::EXIT)) >= 200);
+        assert!(node.fill_circuits(create_circuit_class(Resume, HopRole::Exit)) >= 200);
     }
 }
 

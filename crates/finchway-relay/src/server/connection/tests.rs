@@ -1,6 +1,7 @@
 use finchway_protocol::{
     frame::CreateRequest,
     handshake::{HandshakeError, HandshakeReply, HopKeys},
+    hop::HopRole,
     identity::Identity,
 };
 use finchway_transport::{
@@ -42,7 +43,7 @@ impl Hop for MockRelay {
         *identity == self.listed_identity
     }
 
-    fn authorize_circuit(&self, _: &Peer, _: &CreateRequest) -> Result<(), RefusalReason> {
+    fn authorize_circuit(&self, _: &Peer, _: &CreateRequest) -> Result<HopRole, RefusalReason> {
         unreachable!("no link reaches the data path")
     }
 
