@@ -78,3 +78,8 @@ What cannot change: the two cell sizes, the layers' overhead of 16 bytes, the ho
 ## Checks
 
 The vectors of the handshake request, the cells and the report were computed from the specification with OpenSSL, not with this code.
+The tests of a node without extensions, of large handshakes and of an unknown purpose each failed when the rule that they cover was removed.
+The first test of a large reply did not: the client reports the reply before its filter closes the circuit. It now checks the teardown's reason too.
+
+A network of six relays was started with 0.3.0, stopped, and restarted with version 4 on the same data directories, except for one guard. A download succeeded before the authority was up, and six times afterwards.
+The client kept both guards. It and the upgraded guard, which an old client had dialled, logged the mismatch, and the old guard logged the authority's request to upgrade.
