@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use finchway_protocol::{
+    ProtocolError,
     frame::Demand,
     handshake::{HandshakeReply, HopKeys},
     identity::Identity,
@@ -150,6 +151,8 @@ pub(crate) enum WorkerCommand {
         key: ChannelKey,
         report: SealedReport,
     },
+    /// A stream that has arrived at the channel has found its open invalid.
+    Violation(ChannelKey, ProtocolError),
     /// Answers an open that found no stream to resume.
     Reset {
         key: ChannelKey,
@@ -198,17 +201,20 @@ pub(crate) enum FailoverCommand {
 /// Work that follows a stream from engine to engine.
 pub(crate) enum StreamAction {
     Command(StreamCommand),
-    /// The client asks to continue the stream on `circuit`.
-    Resume {
-        circuit: Address,
-        id: StreamId,
-        request: OpenRequest,
-        previous_id: Option<StreamId>,
-    },
+    /// The client asks to continue the stream on the circuit at this address.
+    Resume(Address, IncomingOpen),
 }
 
 /// What a stream does once it has reached the engine of its new channel.
 pub(crate) enum Arrival {
     SendOpen,
-    ConfirmOpen(StreamId, Box<OpenRequest>, Option<StreamId>),
+    ConfirmOpen(Box<IncomingOpen>),
+}
+
+/// An `Open` or `Reopen` that a far end has received.
+pub(crate) struct IncomingOpen {
+    pub id: StreamId,
+    pub request: OpenRequest,
+    /// The identifier that the stream had on this circuit before, if it returns to it.
+    pub previous_id: Option<StreamId>,
 }

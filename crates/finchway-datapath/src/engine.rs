@@ -1,83 +1,61 @@
-//! The state machine of one worker. Its submodules route events between the tables.
+//! The state machine of one worker.
 //!
-//! | Module | Job |
-//! |---|---|
-//! | `commands` | Dispatch, and the way of a command to its stream |
-//! | `sockets` | Registration and retry timers |
-//! | `links` | Reading frames, queueing control frames, liveness |
-//! | `channels`, `grants` | Cells and credit of open circuits |
-//! | `circuit_setup`, `teardown` | The start and the end of a channel |
-//! | `cell_packing`, `multiplexing` | Streams into cells and back, where a circuit ends |
-//! | `streams`, `client_streams`, `far_streams` | A stream's life cycle; open and resume |
-//! | `failover` | Probe timers, and the requests between a circuit and its standby |
-//! | `activation` | The slots of a standby that carries streams |
-//! | `stream_sockets`, `stream_reads` | A stream's socket |
-//! | `writes`, `padding` | What is written next |
-//! | `maintenance`, `eviction` | The timer, and the memory limit |
+//! Three layers each keep their own state, and call only the layers below them:
+//!
+//! | Layer | Owns | Job |
+//! |---|---|---|
+//! | [`Sessions`] | Streams | Everything about a circuit that ends here: streams, messages, probes |
+//! | [`Forwarder`] | Channels | Circuit setup, cells, credit and teardown |
+//! | [`Links`] | Links | TLS records, control frames, heartbeats and padding |
+//!
+//! All three use the [`Context`]: the time, the scheduler, the memory account and the effects.
+//! The engine passes input up (`commands`, `reads`), collects output (`writes`), and runs what
+//! spans the layers (`maintenance`, `eviction`).
 
-mod activation;
-mod cell_packing;
-mod channels;
-mod circuit_setup;
-mod client_streams;
 mod commands;
-mod demotion;
+mod context;
 mod eviction;
-mod failover;
-mod far_streams;
-mod final_receipt;
-mod grants;
+mod forwarder;
 #[cfg(any(test, feature = "testing"))]
 mod invariants;
 mod links;
 mod maintenance;
-mod multiplexing;
-mod padding;
-mod sockets;
-mod stream_reads;
-mod stream_sockets;
-mod streams;
-mod teardown;
+mod reads;
+mod sessions;
 mod writes;
 
 use std::{
-    cmp::Reverse,
-    collections::{BTreeSet, BinaryHeap, VecDeque},
-    mem,
+    io, mem,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use finchway_protocol::{extension::ExtensionSet, message::StreamToken};
-use finchway_scheduler::{
-    SchedulerKind,
-    priority::{Scheduler, Shard},
+use finchway_protocol::{
+    frame::{CreateRequest, MAX_FRAME_SIZE},
+    liveness::HEARTBEAT_TIMEOUT,
+    reason::{ResetReason, TeardownReason},
 };
-use foldhash::HashMap;
+use finchway_scheduler::{SchedulerKind, priority::Shard};
 use rand::{SeedableRng, rngs::StdRng};
 
-use self::{maintenance::MaintenanceTimer, teardown::Teardown};
+use self::{
+    context::Context, forwarder::Forwarder, links::Links, maintenance::MaintenanceTimer,
+    sessions::Sessions,
+};
 use crate::{
-    circuit::channel::Channel,
-    command::{CommandBatch, StreamAction, WorkerCommand},
-    effect::{CircuitUpdate, Effect},
-    egress::{Egress, FlowOwner, teardown_pacer::TeardownPacer},
-    history::History,
-    ingress::Ingress,
-    link::LinkState,
-    memory::{Charge, MemoryAccount},
+    circuit::channel::Origin,
+    command::CommandBatch,
+    effect::Effect,
     settings::EngineSettings,
     shared::Shared,
-    socket::{
-        Pacing, Readiness,
-        table::{SocketOwner, SocketTable},
-    },
-    statistics::Statistics,
-    stream::state::StreamState,
-    table::{Address, ChannelKey, ChannelKind, LinkKey, LinkKind, StreamKey, StreamKind, Table},
+    socket::{Pacing, Readiness, Socket, table::SocketOwner},
+    table::{ChannelKey, LinkKey},
     tick::TickTimer,
-    tls::PlaintextBuffer,
+    tls::{PlaintextBuffer, RecordLayer},
 };
+
+/// A write is rounded up to a whole frame.
+const WRITE_BUFFER_SIZE: usize = IO_BUFFER_SIZE + MAX_FRAME_SIZE;
 
 /// The most that one socket is read, or written, before the others get their turn.
 const IO_BUFFER_SIZE: usize = 128 * 1024;
@@ -95,59 +73,18 @@ const IO_BUFFER_SIZE: usize = 128 * 1024;
 ///
 /// After steps 2, 3 and 4 it drains [`poll_event`](Self::poll_event). `now` never decreases.
 pub struct Engine {
-    index: usize,
-    shared: Arc<Shared>,
-    now: Instant,
-    /// The time for which the host has been suspended, and `now` has not advanced.
-    suspended_duration: Duration,
-    /// The client shuts down. This also covers streams that arrive from another worker later.
-    is_resetting_streams: bool,
-    rng: StdRng,
-
-    sockets: SocketTable,
-    links: Table<LinkKind, LinkState>,
-    channels: Table<ChannelKind, Channel>,
-    streams: Table<StreamKind, Box<StreamState>>,
-
-    egress: Egress,
-    scheduler: Scheduler<FlowOwner>,
+    context: Context,
+    links: Links,
+    forwarder: Forwarder,
+    sessions: Sessions,
     is_relay: bool,
-    extensions: ExtensionSet,
-    padding_resumes_at: Instant,
-    ingress: Ingress,
-
-    effects: VecDeque<Effect>,
-    /// Commands for each worker. This worker runs its own at the end of the current event.
-    outboxes: Vec<VecDeque<WorkerCommand>>,
-    /// Work for streams that are on their way to this worker.
-    waiting_actions: HashMap<StreamToken, Vec<StreamAction>>,
-    /// Links that may have unread bytes.
-    readable_links: Vec<LinkKey>,
     /// `Create` frames in the current iteration.
     circuit_request_count: usize,
-    /// Links whose control frames wait for a write to share: until when, and since when.
-    deferred_links: BTreeSet<(Instant, LinkKey, Instant)>,
-    teardowns: TeardownPacer<Teardown>,
-    /// Streams that received messages from the link being read.
-    updated_streams: Vec<StreamKey>,
-    /// The streams that share the rate at which input is discarded.
-    draining_streams: BTreeSet<StreamKey>,
-    /// The channel whose cells are being written. Its monitor is updated once, after the last of them.
-    served_channel: Option<ChannelKey>,
-    read_buffer: Box<[u8]>,
     frame_buffer: PlaintextBuffer,
     write_buffer: Box<[u8]>,
-    record_buffer: Vec<u8>,
-
-    probe_timers: BinaryHeap<Reverse<(Instant, ChannelKey)>>,
     timer: MaintenanceTimer,
     /// Clients, endpoints and the baseline schedulers wake for every event.
     ticks: Option<TickTimer>,
-    memory: MemoryAccount,
-    statistics: Statistics,
-    history: History,
-    #[cfg(any(test, feature = "testing"))]
-    violations: Vec<finchway_protocol::ProtocolError>,
 }
 
 impl Engine {
@@ -157,47 +94,24 @@ impl Engine {
         let mut rng = StdRng::from_seed(settings.seed);
         let shards = Shard::create_all(settings.worker_count);
         let engines = shards.into_iter().enumerate().map(|(index, shard)| Self {
-            index,
-            shared: shared.clone(),
-            now,
-            suspended_duration: Duration::ZERO,
-            is_resetting_streams: false,
-            rng: StdRng::from_rng(&mut rng),
-            sockets: SocketTable::default(),
-            links: Table::new(),
-            channels: Table::new(),
-            streams: Table::new(),
-            egress: Egress::new(shared.uplink.clone(), shard, now),
-            scheduler: Scheduler::new(settings.scheduler, now),
+            context: Context::new(
+                index,
+                shared.clone(),
+                shard,
+                StdRng::from_rng(&mut rng),
+                settings,
+                now,
+            ),
+            links: Links::new(settings.extensions, now),
+            forwarder: Forwarder::new(now),
+            sessions: Sessions::new(),
             is_relay: settings.is_relay,
-            extensions: settings.extensions,
-            padding_resumes_at: now,
-            ingress: Ingress::new(index, shared.downlink.clone(), settings.scheduler, now),
-            effects: VecDeque::new(),
-            outboxes: (0..settings.worker_count)
-                .map(|_| VecDeque::new())
-                .collect(),
-            waiting_actions: HashMap::default(),
-            readable_links: Vec::new(),
             circuit_request_count: 0,
-            deferred_links: BTreeSet::new(),
-            teardowns: TeardownPacer::new(now),
-            updated_streams: Vec::new(),
-            draining_streams: BTreeSet::new(),
-            served_channel: None,
-            read_buffer: vec![0; IO_BUFFER_SIZE].into(),
             frame_buffer: PlaintextBuffer::default(),
-            write_buffer: vec![0; writes::WRITE_BUFFER_SIZE].into(),
-            record_buffer: Vec::new(),
-            probe_timers: BinaryHeap::new(),
+            write_buffer: vec![0; WRITE_BUFFER_SIZE].into(),
             timer: MaintenanceTimer::new(now),
             ticks: (settings.is_relay && settings.scheduler == SchedulerKind::Paced)
                 .then(|| TickTimer::new(now)),
-            memory: MemoryAccount::default(),
-            statistics: Statistics::default(),
-            history: History::new(settings.records_history),
-            #[cfg(any(test, feature = "testing"))]
-            violations: Vec::new(),
         });
         let mut engines: Vec<_> = engines.collect();
         engines.iter_mut().for_each(Self::synchronize_memory);
@@ -206,16 +120,27 @@ impl Engine {
 
     /// Takes an event of the socket that [`Effect::RegisterSocket`] gave `index`.
     pub fn handle_event(&mut self, index: usize, readiness: Readiness, now: Instant) {
-        self.now = now;
-        if let (Some(ticks), Some(pacing)) = (&mut self.ticks, self.sockets.get_pacing(index)) {
+        self.context.now = now;
+        if let (Some(ticks), Some(pacing)) =
+            (&mut self.ticks, self.context.sockets.get_pacing(index))
+        {
             ticks.record_event(match pacing {
-                Pacing::Paced => self.egress.get_min_rtt(index),
+                Pacing::Paced => self.context.egress.get_min_rtt(index),
                 Pacing::Unpaced => Duration::ZERO,
             });
         }
-        match self.sockets.get_owner(index) {
-            Some(SocketOwner::Link(key)) => self.handle_link_event(key, index, readiness),
-            Some(SocketOwner::Stream(key)) => self.handle_stream_event(key, index, readiness),
+        match self.context.sockets.get_owner(index) {
+            Some(SocketOwner::Link(key)) => {
+                self.links
+                    .handle_link_event(key, index, readiness, &mut self.context)
+            }
+            Some(SocketOwner::Stream(key)) => self.sessions.handle_stream_event(
+                key,
+                index,
+                readiness,
+                &mut self.forwarder,
+                &mut self.context,
+            ),
             None => {}
         }
         self.finish_event();
@@ -223,10 +148,11 @@ impl Engine {
 
     /// Runs the timers that are due, and starts a round of writes.
     pub fn handle_timeout(&mut self, now: Instant) {
-        self.now = now;
+        self.context.now = now;
         self.synchronize_memory();
         self.run_deferred_teardowns();
-        self.run_probe_timers();
+        self.sessions
+            .run_probe_timers(&mut self.forwarder, &mut self.links, &mut self.context);
         self.finish_event();
         self.serve_ingress();
         self.run_maintenance();
@@ -234,78 +160,160 @@ impl Engine {
     }
 
     pub fn poll_event(&mut self) -> Option<Effect> {
-        if let Some(event) = self.history.pop_event() {
+        if let Some(event) = self.context.history.pop_event() {
             return Some(Effect::RecordHistory(event));
         }
         // A stream's updates from this worker precede its transfer, and so those from the next.
-        self.effects.pop_front().or_else(|| {
-            let worker = self.outboxes.iter().position(|outbox| !outbox.is_empty())?;
-            let batch = CommandBatch(mem::take(&mut self.outboxes[worker]).into());
+        self.context.effects.pop_front().or_else(|| {
+            let worker = self
+                .context
+                .outboxes
+                .iter()
+                .position(|outbox| !outbox.is_empty())?;
+            let batch = CommandBatch(mem::take(&mut self.context.outboxes[worker]).into());
             Some(Effect::Send { worker, batch })
         })
     }
 
     /// Returns the earliest time for the iteration after the one that `started_at`.
     pub fn finish_iteration(&mut self, started_at: Instant) -> Instant {
-        let has_work = self.has_pending_input() || self.egress.is_round_incomplete(self.now);
+        let has_work =
+            self.has_pending_input() || self.context.egress.is_round_incomplete(self.context.now);
         match &mut self.ticks {
             Some(ticks) if !has_work => ticks.finish_iteration(started_at),
-            _ => self.now,
+            _ => self.context.now,
         }
     }
 
     /// Returns the latest time for the next iteration.
     pub fn poll_timeout(&mut self) -> Instant {
         if self.has_pending_input() {
-            return self.now;
+            return self.context.now;
         }
         let tick_at = self.schedule_tick();
         let tick_at = self
-            .poll_probe_timeout()
+            .sessions
+            .poll_probe_timeout(&mut self.forwarder)
             .map_or(tick_at, |time| time.min(tick_at));
         self.get_write_timeout()
             .map_or(tick_at, |write_at| write_at.min(tick_at))
     }
 
     fn has_pending_input(&self) -> bool {
-        !self.readable_links.is_empty() || self.teardowns.has_backlog()
+        self.links.count_readable_links() > 0 || self.forwarder.has_deferred_teardowns()
     }
 
     /// Runs the commands that this worker has sent to itself, and removes closed entries. The caller
     /// must not index a table afterwards with a key from before.
     fn finish_event(&mut self) {
-        while let Some(command) = self.outboxes[self.index].pop_front() {
+        self.sessions
+            .detach_closed_ends(&mut self.forwarder, &mut self.context);
+        while let Some(command) = self.context.outboxes[self.context.index].pop_front() {
             self.run_worker_command(command);
+            self.sessions
+                .detach_closed_ends(&mut self.forwarder, &mut self.context);
         }
-        while let Some(key) = self.streams.pop_closed_key() {
-            self.remove_stream(key);
+        self.sessions.remove_closed_streams(&mut self.context);
+        self.forwarder.remove_closed_channels(&mut self.context);
+        self.links.remove_closed_links(&mut self.context);
+    }
+
+    /// Sends `request` on a link, unless that is closed. The answer is a [`CircuitUpdate::Message`]:
+    /// `Extended` or `ExtendFailed`.
+    pub fn request_circuit(
+        &mut self,
+        link: LinkKey,
+        request: CreateRequest,
+        now: Instant,
+    ) -> Option<ChannelKey> {
+        self.context.now = now;
+        let key = self
+            .forwarder
+            .send_create(link, request, &mut self.links, &mut self.context);
+        if key.is_none() {
+            self.close_link(link, TeardownReason::LinkClosed);
         }
-        while let Some(key) = self.channels.pop_closed_key() {
-            let mut channel = self.channels.remove(key);
-            self.scheduler.remove_flow(channel.flow);
-            self.memory
-                .replace_charge(&mut channel.charge, Charge::default());
-        }
-        while let Some(key) = self.links.pop_closed_key() {
-            let link = self.links.remove(key);
-            self.scheduler.remove_flow(link.control_flow);
-            self.ingress.remove_link(link.socket_index);
-            self.deregister_socket(link.socket_index);
+        self.finish_event();
+        key
+    }
+
+    /// Takes the total time for which the host has been suspended, which `now` does not include.
+    pub fn handle_suspend(&mut self, suspended_duration: Duration, now: Instant) {
+        let increase = suspended_duration.saturating_sub(self.context.suspended_duration);
+        (self.context.now, self.context.suspended_duration) =
+            (now, self.context.suspended_duration + increase);
+        // The peers have closed these links, but their resets found nobody.
+        if increase > HEARTBEAT_TIMEOUT {
+            for key in self.links.collect_key_slice(0, 1) {
+                self.close_link(key, TeardownReason::LinkTimeout);
+            }
+            self.finish_event();
         }
     }
 
-    fn send_command(&mut self, worker: usize, command: WorkerCommand) {
-        self.outboxes[worker].push_back(command);
+    /// Takes over a `socket` whose TLS handshake is complete.
+    pub fn add_link(
+        &mut self,
+        socket: Socket,
+        records: RecordLayer,
+        now: Instant,
+    ) -> io::Result<LinkKey> {
+        self.context.now = now;
+        self.links.insert_link(socket, records, &mut self.context)
     }
 
-    fn report_circuit(&mut self, key: ChannelKey, update: CircuitUpdate) {
-        self.effects.push_back(Effect::Circuit(key, update));
+    fn close_link(&mut self, key: LinkKey, reason: TeardownReason) {
+        for channel in self.links.mark_link_closed(key, reason, &mut self.context) {
+            self.forwarder.tear_down_channel(
+                channel,
+                reason,
+                Origin::Link,
+                &mut self.links,
+                &mut self.context,
+            );
+        }
     }
 
-    fn to_address(&self, key: ChannelKey) -> Address {
-        Address {
-            worker: self.index,
-            key,
+    /// Closes the owner of a socket whose [`Effect::RegisterSocket`] has failed.
+    pub fn handle_registration_failure(&mut self, index: usize) {
+        match self.context.sockets.get_owner(index) {
+            Some(SocketOwner::Link(key)) => self.close_link(key, TeardownReason::LinkClosed),
+            Some(SocketOwner::Stream(key)) => self.sessions.close_stream(
+                key,
+                Err(ResetReason::ConnectionReset),
+                &mut self.forwarder,
+                &mut self.context,
+            ),
+            None => {}
+        }
+        self.finish_event();
+    }
+
+    /// Sends the announcements and the requests, and opens the windows, that are due.
+    fn serve_ingress(&mut self) {
+        self.context
+            .ingress
+            .update_rates(&self.context.shared.uplink, self.context.now);
+        self.context.ingress.set_circuit_count(self.forwarder.len());
+        self.links.send_announcements(&mut self.context);
+        self.sessions
+            .release_due_requests(&mut self.forwarder, &mut self.context);
+        self.finish_event();
+        while self
+            .sessions
+            .serve_next_window(&mut self.forwarder, &mut self.context)
+        {
+            self.finish_event();
+        }
+    }
+
+    fn run_deferred_teardowns(&mut self) {
+        self.forwarder.start_teardown_round();
+        while self
+            .forwarder
+            .run_next_teardown(&mut self.links, &mut self.context)
+        {
+            self.finish_event();
         }
     }
 }

@@ -1,30 +1,27 @@
-//! Dispatches commands, and routes those for a stream to the worker that owns it.
+//! Passes each command to its layer.
 
 use std::time::Instant;
 
-use finchway_protocol::{message::StreamToken, reason::TeardownReason};
+use finchway_protocol::reason::TeardownReason;
 
 use super::Engine;
 use crate::{
     circuit::channel::Origin,
-    command::{
-        CircuitCommand, Command, CommandBatch, LinkCommand, StreamAction, StreamCommand,
-        WorkerCommand,
-    },
-    stream::registry::Location,
-    table::{ChannelKey, StreamKey},
+    command::{CircuitCommand, Command, CommandBatch, LinkCommand, StreamAction, WorkerCommand},
+    table::ChannelKey,
 };
 
 impl Engine {
     pub fn handle_command(&mut self, command: Command, now: Instant) {
-        self.now = now;
+        self.context.now = now;
         match command {
             Command::Link(key, LinkCommand::SendPadding(duration)) => {
-                self.send_padding(key, duration, None)
+                self.links
+                    .send_padding(key, duration, None, &mut self.context)
             }
-            Command::Link(key, LinkCommand::SendPaddingCells(duration, cell_count)) => {
-                self.send_padding(key, duration, Some(cell_count))
-            }
+            Command::Link(key, LinkCommand::SendPaddingCells(duration, cell_count)) => self
+                .links
+                .send_padding(key, duration, Some(cell_count), &mut self.context),
             Command::Link(key, LinkCommand::SetIdleTimeout(timeout)) => {
                 if let Some(link) = self.links.get_mut(key) {
                     link.idle_timeout = timeout;
@@ -34,132 +31,196 @@ impl Engine {
                 self.close_link(key, TeardownReason::LinkClosed)
             }
             Command::Circuit(key, command) => self.run_circuit_command(key, command),
-            Command::Stream(token, command) => {
-                self.route_stream_action(token, StreamAction::Command(command))
+            Command::Stream(token, command) => self.sessions.route_stream_action(
+                token,
+                StreamAction::Command(command),
+                &mut self.forwarder,
+                &mut self.context,
+            ),
+            Command::CreateStream(request) => {
+                self.sessions
+                    .create_client_stream(request, &mut self.forwarder, &mut self.context)
             }
-            Command::CreateStream(request) => self.create_client_stream(request),
-            Command::AnnounceShutdown => self.announce_shutdown(),
-            Command::ResetStreams => self.reset_streams(),
-            Command::CloseExpendableStreams => self.close_expendable_streams(),
-            Command::CountRefusal(reason) => self.count_refusal(reason),
-            Command::Batch(CommandBatch(commands)) => self.outboxes[self.index].extend(commands),
+            Command::AnnounceShutdown => self
+                .forwarder
+                .announce_shutdown(&mut self.links, &mut self.context),
+            Command::ResetStreams => self
+                .sessions
+                .reset_streams(&mut self.forwarder, &mut self.context),
+            Command::CloseExpendableStreams => self
+                .sessions
+                .close_expendable_streams(&mut self.forwarder, &mut self.context),
+            Command::CountRefusal(reason) => self.context.count_refusal(reason),
+            Command::Batch(CommandBatch(commands)) => {
+                self.context.outboxes[self.context.index].extend(commands)
+            }
         }
         self.finish_event();
     }
 
     pub(super) fn run_worker_command(&mut self, command: WorkerCommand) {
         match command {
-            WorkerCommand::Forward { key, batch, demand } => self.enqueue_cells(key, batch, demand),
+            WorkerCommand::Forward { key, batch, demand } => {
+                self.forwarder
+                    .enqueue_cells(key, batch, demand, &mut self.context)
+            }
             WorkerCommand::Drained {
                 key,
                 byte_count,
                 next_wait,
-            } => self.record_drained(key, byte_count, next_wait),
+            } => self.forwarder.record_drained(
+                key,
+                byte_count,
+                next_wait,
+                &mut self.links,
+                &mut self.context,
+            ),
             WorkerCommand::Join {
                 key,
                 outbound,
                 reply,
-            } => self.join_inbound_channel(key, outbound, reply),
-            WorkerCommand::SendActivation(key) => self.send_activation(key),
+            } => self.forwarder.join_inbound_channel(
+                key,
+                outbound,
+                reply,
+                &mut self.links,
+                &mut self.context,
+            ),
+            WorkerCommand::SendActivation(key) => {
+                self.forwarder
+                    .send_activation(key, &mut self.links, &mut self.context)
+            }
             WorkerCommand::AssignClient(key, client) => {
-                if let Some(channel) = self.channels.get(key) {
-                    self.scheduler.assign_client(channel.flow, client);
+                if let Some(channel) = self.forwarder.get(key) {
+                    self.context.scheduler.assign_client(channel.flow, client);
                 }
             }
-            WorkerCommand::Expedite(key, byte_count) => self.expedite_surplus(key, byte_count),
+            WorkerCommand::Expedite(key, byte_count) => {
+                self.forwarder
+                    .expedite_surplus(key, byte_count, &mut self.links, &mut self.context)
+            }
             WorkerCommand::TearDown {
                 key,
                 reason,
                 report,
-            } => self.request_teardown((key, reason, Origin::OtherChannel(report))),
-            WorkerCommand::Draining { key, report } => {
-                self.send_draining(key, TeardownReason::Finished, Some(report))
+            } => self.forwarder.request_teardown(
+                (key, reason, Origin::OtherChannel(report)),
+                &mut self.links,
+                &mut self.context,
+            ),
+            WorkerCommand::Draining { key, report } => self.forwarder.send_draining(
+                key,
+                TeardownReason::Finished,
+                Some(report),
+                &mut self.links,
+                &mut self.context,
+            ),
+            WorkerCommand::Failover(key, command) => self.sessions.run_failover_command(
+                key,
+                command,
+                &mut self.forwarder,
+                &mut self.context,
+            ),
+            WorkerCommand::Demote(key) => {
+                self.forwarder
+                    .demote_circuit(key, &mut self.links, &mut self.context)
             }
-            WorkerCommand::Failover(key, command) => self.run_failover_command(key, command),
-            WorkerCommand::Demote(key) => self.demote_circuit(key),
-            WorkerCommand::Stall(key) => self.request_stall_notice(key),
-            WorkerCommand::TimeoutWarning { key, is_active } => {
-                self.send_timeout_warning(key, is_active)
+            WorkerCommand::Stall(key) => {
+                self.forwarder
+                    .request_stall_notice(key, &mut self.links, &mut self.context)
             }
-            WorkerCommand::Reset { key, id, reason } => self.send_reset(key, id, reason),
-            WorkerCommand::Stream(token, action) => self.route_stream_action(token, *action),
+            WorkerCommand::TimeoutWarning { key, is_active } => self
+                .forwarder
+                .send_timeout_warning(key, is_active, &mut self.links, &mut self.context),
+            WorkerCommand::Violation(key, error) => {
+                self.forwarder
+                    .reject_circuit_input(key, error, &mut self.links, &mut self.context)
+            }
+            WorkerCommand::Reset { key, id, reason } => {
+                self.sessions
+                    .send_reset(key, id, reason, &mut self.forwarder, &mut self.context)
+            }
+            WorkerCommand::Stream(token, action) => self.sessions.route_stream_action(
+                token,
+                *action,
+                &mut self.forwarder,
+                &mut self.context,
+            ),
             WorkerCommand::Transfer {
                 stream,
                 channel,
                 arrival,
             } => {
-                if let Some(key) = self.insert_stream(stream) {
-                    self.complete_transfer(key, channel, arrival);
+                if let Some(key) =
+                    self.sessions
+                        .insert_stream(stream, &mut self.forwarder, &mut self.context)
+                {
+                    self.sessions.complete_transfer(
+                        key,
+                        channel,
+                        arrival,
+                        &mut self.forwarder,
+                        &mut self.context,
+                    );
                 }
             }
         }
     }
 
-    pub(super) fn release_waiting_actions(&mut self, token: StreamToken) {
-        for action in self.waiting_actions.remove(&token).unwrap_or_default() {
-            self.send_command(self.index, WorkerCommand::Stream(token, Box::new(action)));
-        }
-    }
-
     fn run_circuit_command(&mut self, key: ChannelKey, command: CircuitCommand) {
         match command {
-            CircuitCommand::Admit(permit) => self.admit_circuit(key, permit),
-            CircuitCommand::Accept(reply, onion) => self.accept_circuit(key, reply, onion),
-            CircuitCommand::Refuse(reason) => self.refuse_circuit(key, reason),
-            CircuitCommand::AddHop(identity, keys) => self.add_hop(key, identity, &keys),
-            CircuitCommand::BecomeFarEnd(keys) => self.become_far_end(key, &keys),
-            CircuitCommand::Join { inbound, reply } => {
-                self.join_outbound_channel(key, inbound, reply)
+            CircuitCommand::Admit(permit) => {
+                self.forwarder.admit_circuit(key, permit, &mut self.links)
             }
-            CircuitCommand::SendMessage(message) => self.send_control_message(key, message),
-            CircuitCommand::SetStandby(standby) => self.set_standby(key, standby),
-            CircuitCommand::Release => self.release_circuit(key),
-            CircuitCommand::Close(reason) => self.tear_down_circuit(key, reason),
-        }
-    }
-
-    fn route_stream_action(&mut self, token: StreamToken, action: StreamAction) {
-        let location = self.shared.streams.lock().locate_stream(token);
-        let key = match location {
-            Ok(Location { worker, .. }) if worker != self.index => {
-                return self.send_command(worker, WorkerCommand::Stream(token, Box::new(action)));
+            CircuitCommand::Accept(reply, onion) => {
+                self.forwarder
+                    .accept_circuit(key, reply, onion, &mut self.links, &mut self.context)
             }
-            Ok(Location { key: None, .. }) => {
-                return self.waiting_actions.entry(token).or_default().push(action);
+            CircuitCommand::Refuse(reason) => {
+                self.forwarder
+                    .refuse_circuit(key, reason, &mut self.links, &mut self.context)
             }
-            Ok(Location { key: Some(key), .. }) => Ok(key),
-            Err(reason) => Err(reason),
-        };
-        match (action, key) {
-            (
-                StreamAction::Resume {
-                    circuit,
-                    id,
-                    request,
-                    previous_id,
-                },
+            CircuitCommand::AddHop(identity, keys) => {
+                self.forwarder
+                    .add_hop(key, identity, &keys, &mut self.context);
+                if let Err(error) =
+                    self.sessions
+                        .open_early_cells(key, &mut self.forwarder, &mut self.context)
+                {
+                    self.forwarder.reject_circuit_input(
+                        key,
+                        error,
+                        &mut self.links,
+                        &mut self.context,
+                    );
+                }
+            }
+            CircuitCommand::BecomeFarEnd(keys) => {
+                self.forwarder.become_far_end(key, &keys, &mut self.context)
+            }
+            CircuitCommand::Join { inbound, reply } => self.forwarder.join_outbound_channel(
                 key,
-            ) => self.resume_far_stream(key, circuit, id, &request, previous_id),
-            (StreamAction::Command(command), Ok(key)) => self.run_stream_command(key, command),
-            (StreamAction::Command(_), Err(_)) => {}
-        }
-    }
-
-    fn run_stream_command(&mut self, key: StreamKey, command: StreamCommand) {
-        match command {
-            StreamCommand::Attach {
-                circuit,
-                attach_count,
-            } => self.attach_client_stream(key, circuit, attach_count),
-            StreamCommand::Connect {
-                socket,
-                pacing,
-                permit,
-            } => self.connect_far_stream(key, socket, pacing, permit),
-            StreamCommand::Fail(reason) => self.fail_stream(key, reason),
-            StreamCommand::Abandon => self.abandon_stream(key),
-            StreamCommand::StopReceiving { is_orderly } => self.stop_receiving(key, is_orderly),
-            StreamCommand::Close(reason) => self.reject_stream(key, reason),
+                inbound,
+                reply,
+                &mut self.links,
+                &mut self.context,
+            ),
+            CircuitCommand::SendMessage(message) => {
+                self.forwarder
+                    .send_control_message(key, message, &mut self.context)
+            }
+            CircuitCommand::SetStandby(standby) => {
+                self.sessions
+                    .set_standby(key, standby, &mut self.forwarder, &mut self.context)
+            }
+            CircuitCommand::Release => {
+                self.forwarder
+                    .release_circuit(key, &mut self.links, &mut self.context)
+            }
+            CircuitCommand::Close(reason) => {
+                self.forwarder
+                    .tear_down_circuit(key, reason, &mut self.links, &mut self.context)
+            }
         }
     }
 }

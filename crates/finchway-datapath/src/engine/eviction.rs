@@ -78,7 +78,7 @@ impl Engine {
     /// Above `max_queue_memory`, closes the circuits and streams whose data has waited longest. Only
     /// memory that was not reserved can lead there: initial windows of circuits, and minimum windows.
     pub(super) fn enforce_memory_limit(&mut self) {
-        let excess_bytes = self.memory.get_excess_bytes();
+        let excess_bytes = self.context.memory.get_excess_bytes();
         if excess_bytes == 0 {
             return;
         }
@@ -90,7 +90,7 @@ impl Engine {
 
     /// Closes the largest stalled holders, if together they keep the others' buffers from growing.
     pub(super) fn evict_stalled_holders(&mut self) {
-        let Some(allowed_bytes) = self.memory.get_stalled_allowance() else {
+        let Some(allowed_bytes) = self.context.memory.get_stalled_allowance() else {
             return;
         };
         let count_bytes = |holder: &Holder| holder.charge.sum_elastic_bytes();
@@ -103,32 +103,32 @@ impl Engine {
     }
 
     pub(super) fn synchronize_memory(&mut self) {
-        let state_bytes = self.statistics.circuit_count * CIRCUIT_STATE_BYTES
-            + self.streams.len() as u64 * STREAM_STATE_BYTES
+        let state_bytes = self.context.statistics.circuit_count * CIRCUIT_STATE_BYTES
+            + self.sessions.len() as u64 * STREAM_STATE_BYTES
             + self.links.len() as u64 * LINK_STATE_BYTES;
-        (self.memory).synchronize_with(
-            &self.shared.memory,
+        (self.context.memory).synchronize_with(
+            &self.context.shared.memory,
             state_bytes as usize,
-            self.streams.len(),
+            self.sessions.len(),
         );
     }
 
     fn collect_holders(&self) -> Vec<Holder> {
-        let channels = self.channels.iter().filter_map(|(key, channel)| {
+        let channels = self.forwarder.iter().filter_map(|(key, channel)| {
             Some(Holder {
                 owner: Owner::Channel(key),
                 charge: channel.charge,
-                wait: self.now - channel.queue.get_oldest_arrival()?,
+                wait: self.context.now - channel.queue.get_oldest_arrival()?,
                 transferred_bytes: 0,
             })
         });
-        let streams = self.streams.iter().map(|(key, stream)| Holder {
+        let streams = self.sessions.iter().map(|(key, stream)| Holder {
             owner: match stream.side {
                 Side::Client(_) => Owner::ClientStream(key),
                 Side::Far(_) => Owner::FarStream(key),
             },
             charge: stream.charge,
-            wait: stream.compute_stall_duration(self.now),
+            wait: stream.compute_stall_duration(self.context.now),
             transferred_bytes: stream.count_transferred_bytes(),
         });
         channels.chain(streams).collect()
@@ -150,10 +150,18 @@ impl Engine {
                 break;
             }
             match holder.owner {
-                Owner::Channel(key) => self.tear_down_circuit(key, TeardownReason::MemoryLimit),
-                Owner::ClientStream(key) | Owner::FarStream(key) => {
-                    self.evict_stream(key, EvictionReason::MemoryLimit)
-                }
+                Owner::Channel(key) => self.forwarder.tear_down_circuit(
+                    key,
+                    TeardownReason::MemoryLimit,
+                    &mut self.links,
+                    &mut self.context,
+                ),
+                Owner::ClientStream(key) | Owner::FarStream(key) => self.sessions.evict_stream(
+                    key,
+                    EvictionReason::MemoryLimit,
+                    &mut self.forwarder,
+                    &mut self.context,
+                ),
             }
             excess_bytes = excess_bytes.saturating_sub(count_bytes(holder.charge));
         }

@@ -15,7 +15,7 @@ use crate::{
 impl Engine {
     pub(crate) fn check_invariants(&self) {
         assert!(
-            self.outboxes[self.index].is_empty(),
+            self.context.outboxes[self.context.index].is_empty(),
             "an event left commands for its own worker"
         );
         let mut total = MemoryAccount::default();
@@ -25,25 +25,30 @@ impl Engine {
         }
         assert_eq!(
             channel_count,
-            self.channels.len(),
+            self.forwarder.len(),
             "a link has a dangling channel key"
         );
-        for (key, channel) in self.channels.iter() {
+        for (key, channel) in self.forwarder.iter() {
             total.replace_charge(&mut Charge::default(), channel.charge);
             self.check_channel(key, channel);
         }
-        for (key, stream) in self.streams.iter() {
+        for (key, stream) in self.sessions.iter() {
             total.replace_charge(&mut Charge::default(), stream.charge);
-            let location = self.shared.streams.lock().locate_stream(stream.locator);
+            let location = self
+                .context
+                .shared
+                .streams
+                .lock()
+                .locate_stream(stream.locator);
             assert_eq!(
                 location,
                 Ok(Location {
-                    worker: self.index,
+                    worker: self.context.index,
                     key: Some(key)
                 })
             );
             if let Some(attachment) = &stream.attachment {
-                let Role::End(multiplexer) = &self.channels[attachment.channel].role else {
+                let Role::End(multiplexer) = &self.forwarder[attachment.channel].role else {
                     panic!("a stream's circuit does not end here")
                 };
                 assert_eq!(multiplexer.streams.get(&attachment.id), Some(&key));
@@ -53,16 +58,16 @@ impl Engine {
                 );
             }
         }
-        assert_eq!(total.get_own_charge(), self.memory.get_own_charge());
+        assert_eq!(total.get_own_charge(), self.context.memory.get_own_charge());
     }
 
     pub(crate) fn get_violations(&self) -> &[ProtocolError] {
-        &self.violations
+        &self.context.violations
     }
 
     /// Returns each channel's name, the bytes that it may send, and those that it has granted.
     pub(crate) fn list_credit(&self) -> impl Iterator<Item = (ChannelName, usize, usize)> {
-        self.channels.iter().map(|(_, channel)| {
+        self.forwarder.iter().map(|(_, channel)| {
             (
                 channel.name,
                 channel.get_available_credit(),
@@ -73,15 +78,15 @@ impl Engine {
 
     #[cfg(test)]
     pub(crate) fn list_channels(&self) -> Vec<ChannelKey> {
-        self.channels.collect_key_slice(0, 1)
+        self.forwarder.collect_key_slice(0, 1)
     }
 
     /// Returns the numbers of channels, streams and streams with waiting actions.
     pub(crate) fn count_entries(&self) -> [usize; 3] {
         [
-            self.channels.len(),
-            self.streams.len(),
-            self.waiting_actions.len(),
+            self.forwarder.len(),
+            self.sessions.len(),
+            self.sessions.count_awaited_streams(),
         ]
     }
 
@@ -92,14 +97,15 @@ impl Engine {
         );
         assert_eq!(channel.charge.used, channel.queue.get_allocated_bytes());
         assert!(
-            channel.get_backlog() != Backlog::Ready || self.scheduler.is_scheduled(channel.flow),
+            channel.get_backlog() != Backlog::Ready
+                || self.context.scheduler.is_scheduled(channel.flow),
             "a channel's cells are not scheduled"
         );
         match &channel.role {
             Role::End(multiplexer) => {
                 for &stream in multiplexer.streams.values() {
                     assert!(
-                        self.streams.get(stream).is_some(),
+                        self.sessions.get(stream).is_some(),
                         "a circuit has a dangling stream key"
                     );
                 }

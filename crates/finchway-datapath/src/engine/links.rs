@@ -1,57 +1,84 @@
-//! Links: reading frames, queueing control frames, and detecting a dead peer.
+//! The lowest layer: a worker's TLS connections to other nodes.
+
+mod control_frames;
+mod padding;
 
 use std::{
-    io, mem,
-    time::{Duration, Instant},
+    collections::{BTreeSet, VecDeque},
+    io,
+    ops::{Deref, Index, IndexMut},
+    time::Instant,
 };
 
 use finchway_protocol::{
-    ProtocolError,
-    extension::ExtensionScope,
-    frame::{CircuitId, Demand, Frame},
+    extension::{ExtensionScope, ExtensionSet},
+    frame::Frame,
     reason::TeardownReason,
 };
-use finchway_scheduler::priority::{FlowClass, Source};
+use finchway_scheduler::{Urgency, priority::FlowClass};
 
-use super::Engine;
+use super::{IO_BUFFER_SIZE, context::Context};
 use crate::{
-    circuit::channel::Origin,
     effect::Effect,
     egress::FlowOwner,
     link::{LinkState, TlsSession},
     socket::{Pacing, Readiness, Socket, table::SocketOwner},
-    table::LinkKey,
-    timer::TICK,
+    table::{ChannelKey, LinkKey, LinkKind, Table},
     tls::{PlaintextBuffer, RecordLayer},
 };
 
-/// A request of six bytes allocates kilobytes, and admission runs only after all links are read.
-/// Beyond the first count, each read of a link allocates channels only up to the second.
-const MAX_REQUESTS_PER_ITERATION: usize = 1024;
-const GUARANTEED_REQUESTS_PER_READ: usize = 16;
+/// Other layers can index and read the table, but only this one adds and removes links.
+pub(super) struct Links {
+    links: Table<LinkKind, LinkState>,
+    extensions: ExtensionSet,
+    /// Links that may have unread bytes.
+    readable_links: VecDeque<LinkKey>,
+    /// Links whose control frames wait for a write to share: until when, and since when.
+    deferred_links: BTreeSet<(Instant, LinkKey, Instant)>,
+    padding_resumes_at: Instant,
+    read_buffer: Box<[u8]>,
+    record_buffer: Vec<u8>,
+}
 
-impl Engine {
-    /// Takes over a `socket` whose TLS handshake is complete.
-    pub fn add_link(
+impl Links {
+    pub fn new(extensions: ExtensionSet, now: Instant) -> Self {
+        Self {
+            links: Table::new(),
+            extensions,
+            readable_links: VecDeque::new(),
+            deferred_links: BTreeSet::new(),
+            padding_resumes_at: now,
+            read_buffer: vec![0; IO_BUFFER_SIZE].into(),
+            record_buffer: Vec::new(),
+        }
+    }
+
+    /// Returns `None` if the link has closed.
+    pub fn get_mut(&mut self, key: LinkKey) -> Option<&mut LinkState> {
+        self.links.get_mut(key)
+    }
+
+    pub fn insert_link(
         &mut self,
         socket: Socket,
         records: RecordLayer,
-        now: Instant,
+        context: &mut Context,
     ) -> io::Result<LinkKey> {
-        self.now = now;
+        let now = context.now;
         let is_local = socket.has_loopback_peer();
         let session = TlsSession::new(socket, records);
         let key = self.links.peek_next_key();
         let socket_index =
-            self.register_socket(&session.socket, SocketOwner::Link(key), Pacing::Paced)?;
+            context.register_socket(&session.socket, SocketOwner::Link(key), Pacing::Paced)?;
 
         let control_flow =
-            self.scheduler
+            context
+                .scheduler
                 .add_flow(socket_index, FlowClass::Control, FlowOwner::Socket);
         self.links
             .insert(LinkState::new(session, socket_index, control_flow, now));
         if !is_local {
-            self.ingress.add_link(socket_index, now);
+            context.ingress.add_link(socket_index, now);
         }
         let extensions = self.extensions.to_list(ExtensionScope::Link);
         // It shares a packet with the first circuit request or answer, unless the link's timer comes first.
@@ -61,238 +88,129 @@ impl Engine {
         Ok(key)
     }
 
-    pub(super) fn close_link(&mut self, key: LinkKey, reason: TeardownReason) {
+    /// Returns the link's channels, which the caller must tear down.
+    pub fn mark_link_closed(
+        &mut self,
+        key: LinkKey,
+        reason: TeardownReason,
+        context: &mut Context,
+    ) -> Vec<ChannelKey> {
         let Some(link) = self.links.mark_closed(key) else {
-            return;
+            return Vec::new();
         };
         let channels = link.collect_channels();
         tracing::debug!(%reason, circuit_count = channels.len(), "closing a link");
-        self.effects.push_back(Effect::LinkClosed(key, reason));
-        for channel in channels {
-            self.tear_down_channel(channel, reason, Origin::Link);
+        context.effects.push_back(Effect::LinkClosed(key, reason));
+        self.stop_padding(key, context);
+        channels
+    }
+
+    pub fn remove_closed_links(&mut self, context: &mut Context) {
+        while let Some(key) = self.links.pop_closed_key() {
+            let link = self.links.remove(key);
+            context.scheduler.remove_flow(link.control_flow);
+            context.ingress.remove_link(link.socket_index);
+            context.deregister_socket(link.socket_index);
         }
-        self.stop_padding(key);
     }
 
-    pub(super) fn send_control_frame(&mut self, key: LinkKey, frame: &Frame<'_>) {
-        self.send_control_frame_within(key, frame, Duration::ZERO);
+    pub fn release_link_capacity(&mut self) {
+        self.links.release_capacity();
     }
 
-    /// Adds `frame` to the link's next write, and requests one if there is none within `delay`.
-    /// Drops the frame if its extension has not been negotiated.
-    pub(super) fn send_control_frame_within(
+    pub fn handle_link_event(
         &mut self,
         key: LinkKey,
-        frame: &Frame<'_>,
-        delay: Duration,
+        index: usize,
+        readiness: Readiness,
+        context: &mut Context,
     ) {
-        let link = &mut self.links[key];
-        if !link.get_extensions().permits(frame.get_extension()) {
-            return;
-        }
-        let length = link.queue_control_frame(frame);
-        let (flow, now) = (link.control_flow, self.now);
-        match frame {
-            Frame::Created { .. } => self.scheduler.record_setup_answer(flow, length, now),
-            Frame::Refused { .. } => self.scheduler.record_refusal(flow, length, now),
-            _ => {}
-        }
-        match delay.checked_sub(TICK) {
-            Some(delay) => {
-                _ = self
-                    .deferred_links
-                    .insert((self.now + delay, key, self.now))
-            }
-            None => self.schedule_control_flow(key, length),
-        }
-    }
-
-    /// Requests the writes that [`Self::send_control_frame_within`] can defer no longer.
-    pub(super) fn flush_deferred_links(&mut self) {
-        while let Some(&(due_at, key, deferred_at)) = self.deferred_links.first()
-            && due_at <= self.now
-        {
-            self.deferred_links.pop_first();
-            let is_pending = |link: &LinkState| link.has_control_bytes_since(deferred_at);
-            if self.links.get(key).is_some_and(is_pending) {
-                self.schedule_control_flow(key, 0);
-            }
-        }
-    }
-
-    /// `length` bytes of the link's control frames are new.
-    fn schedule_control_flow(&mut self, key: LinkKey, length: usize) {
-        let link = &self.links[key];
-        self.scheduler.record_arrival(
-            link.control_flow,
-            length,
-            Source::Declared(Demand::Low),
-            self.now,
-        );
-        self.scheduler.mark_ready(link.control_flow, self.now);
-    }
-
-    pub(super) fn handle_link_event(&mut self, key: LinkKey, index: usize, readiness: Readiness) {
         self.links.prefetch_entry(key);
-        self.egress.prefetch_socket(index);
+        context.egress.prefetch_socket(index);
         // Any segment from the peer may carry the acknowledgement that the socket waits for.
-        self.unblock_socket(self.links[key].socket_index);
+        context.unblock_socket(self.links[key].socket_index);
         if self.links[key].handle_readiness(readiness) {
             self.mark_link_readable(key);
         }
     }
 
-    /// Reads the readable links in turns. Credit bounds what a peer can send, so no link is skipped.
-    pub fn read_links(&mut self, now: Instant) {
-        /// Even a single link must be read faster than an iteration writes. Otherwise a CPU-bound
-        /// node's backlog stands in that link's receive buffer, where no priority applies.
-        const MAX_TURN_COUNT: usize = 8;
-
-        (self.now, self.circuit_request_count) = (now, 0);
-        (0..MAX_TURN_COUNT).for_each(|_| self.read_links_once());
+    pub fn count_readable_links(&self) -> usize {
+        self.readable_links.len()
     }
 
-    fn read_links_once(&mut self) {
-        let link_count = self.readable_links.len();
-        for index in 0..link_count {
-            let key = self.readable_links[index];
-            if self.links.get(key).is_some() {
-                self.read_link(key);
-            }
-        }
-        self.readable_links.drain(..link_count);
-    }
-
-    /// Sends a heartbeat if one is due within `lead_time`, and closes the link if it is dead or unused.
-    pub(super) fn maintain_link(&mut self, key: LinkKey, lead_time: Duration) {
-        if self.links[key].take_overdue_change(self.now) {
-            for channel in self.links[key].collect_channels() {
-                // A circuit that ends here has this link's timeout.
-                if self.get_multiplexer(channel).is_none() {
-                    self.handle_stall_notice(channel);
-                    // If the link recovers, the other end's probes show that to an end whose own
-                    // probe is queued behind its bulk cells.
-                    self.request_stall_notice(channel);
-                }
-            }
-        }
-        self.update_timeout_warnings(key);
-        self.ingress
-            .maintain_link(self.links[key].socket_index, self.now);
-        self.send_announcements();
-        match self.links[key].run_timers(lead_time, self.now) {
-            Ok(false) => {}
-            Ok(true) => {
-                self.statistics.heartbeat_count += 1;
-                self.schedule_control_flow(key, 0);
-            }
-            Err(reason) => self.close_link(key, reason),
-        }
+    /// Removes the first readable link from the queue. Returns `None` if that link has closed.
+    pub fn pop_readable_link(&mut self) -> Option<LinkKey> {
+        let key = self.readable_links.pop_front()?;
+        self.links.get(key).map(|_| key)
     }
 
     fn mark_link_readable(&mut self, key: LinkKey) {
         if self.links[key].mark_readable() {
-            self.readable_links.push(key);
+            self.readable_links.push_back(key);
         }
     }
 
-    fn read_link(&mut self, key: LinkKey) {
-        let mut plaintext = mem::take(&mut self.frame_buffer);
-        let read_result = self.read_plaintext(key, &mut plaintext);
-        if let Err(error) = self.handle_frames(key, plaintext.as_slice()) {
-            tracing::debug!(%error, "protocol violation on a link");
-            #[cfg(any(test, feature = "testing"))]
-            self.violations.push(error);
-            self.close_link(key, TeardownReason::ProtocolViolation);
-        } else if read_result.is_err() {
-            self.close_link(key, TeardownReason::LinkClosed);
-        }
-        self.frame_buffer = plaintext;
-        self.deliver_updated_streams();
-        self.finish_event();
-        self.enforce_memory_limit();
-    }
-
-    fn read_plaintext(&mut self, key: LinkKey, plaintext: &mut PlaintextBuffer) -> io::Result<()> {
+    pub fn read_plaintext(
+        &mut self,
+        key: LinkKey,
+        plaintext: &mut PlaintextBuffer,
+        context: &mut Context,
+    ) -> io::Result<()> {
         let link = &mut self.links[key];
         let (byte_count, has_more) =
-            link.read_plaintext(&mut self.read_buffer, plaintext, self.now)?;
-        self.statistics.record_read(byte_count);
-        self.ingress
-            .record_link_input(link.socket_index, byte_count, self.now);
-        self.egress
-            .record_read(link.socket_index, byte_count, self.now);
+            link.read_plaintext(&mut self.read_buffer, plaintext, context.now)?;
+        context.statistics.record_read(byte_count);
+        context
+            .ingress
+            .record_link_input(link.socket_index, byte_count, context.now);
+        context
+            .egress
+            .record_read(link.socket_index, byte_count, context.now);
         if has_more {
             self.mark_link_readable(key);
         }
         Ok(())
     }
 
-    fn handle_heartbeat(&mut self, key: LinkKey, elapsed_micros: u32) {
-        self.links[key].record_heartbeat(elapsed_micros, self.now);
-        let socket = self.links[key].socket_index;
-        let interval = Duration::from_micros(elapsed_micros.into());
-        let delay = self.ingress.record_heartbeat(socket, interval, self.now);
-        self.egress.set_input_delay(socket, delay, self.now);
-    }
-
-    fn handle_frames(&mut self, key: LinkKey, mut input: &[u8]) -> Result<(), ProtocolError> {
-        let (mut is_ack_requested, mut request_count) = (false, 0);
-        while let Some(frame) = Frame::decode(&mut input)? {
-            if let Some(extension) = frame.get_extension() {
-                self.links[key].get_extensions().require(extension)?;
-            }
-            match frame {
-                Frame::Hello { extensions } => {
-                    let extensions =
-                        (self.extensions).negotiate_with(&extensions, ExtensionScope::Link);
-                    self.links[key].set_extensions(extensions)?;
-                }
-                Frame::Heartbeat { elapsed_micros } => self.handle_heartbeat(key, elapsed_micros),
-                Frame::Rate {
-                    bytes_per_second,
-                    burst_bytes,
-                } => {
-                    let socket = self.links[key].socket_index;
-                    self.egress
-                        .set_peer_rate(socket, bytes_per_second, burst_bytes, self.now);
-                    self.unblock_socket(socket);
-                }
-                Frame::AckRequest => {
-                    if !mem::replace(&mut is_ack_requested, true) {
-                        self.links[key].send_pending_ack();
-                    }
-                }
-                Frame::Create {
-                    circuit_id,
-                    request,
-                } => {
-                    request_count += 1;
-                    self.circuit_request_count += 1;
-                    let is_excess = request_count > GUARANTEED_REQUESTS_PER_READ
-                        && self.circuit_request_count > MAX_REQUESTS_PER_ITERATION;
-                    self.handle_create(key, circuit_id, request, is_excess)?;
-                }
-                Frame::Cell {
-                    circuit_id: CircuitId(0),
-                    cell,
-                    ..
-                } => {
-                    self.ingress
-                        .record_padding(self.links[key].socket_index, cell.len(), self.now);
-                }
-                // A frame for an unknown circuit crossed our teardown, and is ignored.
-                _ => {
-                    let link = &self.links[key];
-                    if let Some(channel) =
-                        frame.get_circuit_id().and_then(|id| link.find_channel(id))
-                        && let Err(error) = self.handle_channel_frame(channel, frame, &mut input)
-                    {
-                        self.reject_circuit_input(channel, error);
-                    }
-                }
-            }
+    /// Encrypts and writes `plaintext`. Returns the bytes that the socket has taken.
+    pub fn write_plaintext(
+        &mut self,
+        key: LinkKey,
+        plaintext: &[u8],
+        context: &mut Context,
+    ) -> io::Result<usize> {
+        let link = &mut self.links[key];
+        let byte_count = link.write_plaintext(plaintext, &mut self.record_buffer, context.now)?;
+        let socket = link.socket_index;
+        if link.has_unsent_bytes() {
+            // The control flow stays ready, so that the writable event leads to another write.
+            context.scheduler.mark_ready(link.control_flow, context.now);
+            context.scheduler.block_socket(socket, Urgency::Interactive);
         }
-        self.links[key].finish_input(input)
+        context.egress.record_write(socket, byte_count, context.now);
+        context.count_write(byte_count);
+        Ok(byte_count)
+    }
+}
+
+impl Deref for Links {
+    type Target = Table<LinkKind, LinkState>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.links
+    }
+}
+
+impl Index<LinkKey> for Links {
+    type Output = LinkState;
+
+    fn index(&self, key: LinkKey) -> &LinkState {
+        &self.links[key]
+    }
+}
+
+impl IndexMut<LinkKey> for Links {
+    fn index_mut(&mut self, key: LinkKey) -> &mut LinkState {
+        &mut self.links[key]
     }
 }

@@ -12,7 +12,7 @@ use finchway_protocol::liveness::HEARTBEAT_INTERVAL;
 use finchway_scheduler::RateMeter;
 
 use super::Engine;
-use crate::{effect::Effect, timer::TICK};
+use crate::{effect::Effect, table::LinkKey, timer::TICK};
 
 /// Ticks between two visits of the same link (100 ms), stream (200 ms) and channel (1 s).
 const LINK_PERIOD: usize = 5;
@@ -57,12 +57,28 @@ impl MaintenanceTimer {
 }
 
 impl Engine {
+    /// Sends a heartbeat if one is due within `lead_time`, and closes the link if it is dead or unused.
+    fn maintain_link(&mut self, key: LinkKey, lead_time: Duration) {
+        if self.links[key].take_overdue_change(self.context.now) {
+            self.forwarder
+                .report_overdue_link(key, &mut self.links, &mut self.context);
+        }
+        self.forwarder
+            .update_timeout_warnings(key, &mut self.links, &mut self.context);
+        if let Err(reason) = self
+            .links
+            .run_link_timers(key, lead_time, &mut self.context)
+        {
+            self.close_link(key, reason);
+        }
+    }
+
     /// Returns when the event loop must wake for [`Self::run_maintenance`].
     pub(super) fn schedule_tick(&mut self) -> Instant {
         let is_idle = !self.timer.was_active
-            && self.timer.relayed_bytes == self.statistics.relayed_bytes
-            && self.deferred_links.is_empty()
-            && self.links.len() + self.streams.len() <= MAX_BATCHED_SOCKETS;
+            && self.timer.relayed_bytes == self.context.statistics.relayed_bytes
+            && !self.links.has_deferred_frames()
+            && self.links.len() + self.sessions.len() <= MAX_BATCHED_SOCKETS;
         self.timer.slack = TICK * if is_idle { LINK_PERIOD as u32 - 1 } else { 0 };
         if is_idle && self.is_dormant() {
             let timeouts = self
@@ -78,11 +94,11 @@ impl Engine {
     }
 
     fn is_dormant(&self) -> bool {
-        !self.is_relay && self.now - self.timer.last_active_at >= DORMANCY_DELAY
+        !self.is_relay && self.context.now - self.timer.last_active_at >= DORMANCY_DELAY
     }
 
     pub(super) fn run_maintenance(&mut self) {
-        let Some(lateness) = self.now.checked_duration_since(self.timer.due_at) else {
+        let Some(lateness) = self.context.now.checked_duration_since(self.timer.due_at) else {
             return;
         };
         // Ticks keep their phase. Rounding would stretch the link period, and make heartbeats overdue.
@@ -99,20 +115,22 @@ impl Engine {
                 self.finish_event();
             }
         }
-        let relayed_bytes = self.statistics.relayed_bytes;
+        let relayed_bytes = self.context.statistics.relayed_bytes;
         self.timer.was_active =
             mem::replace(&mut self.timer.relayed_bytes, relayed_bytes) != relayed_bytes;
         if self.timer.was_active {
-            self.timer.last_active_at = self.now;
+            self.timer.last_active_at = self.context.now;
         }
         if let Some(ticks) = &mut self.ticks {
-            ticks.update_duration(self.statistics.sent_bytes, self.now);
+            ticks.update_duration(self.context.statistics.sent_bytes, self.context.now);
         }
-        self.flush_deferred_links();
+        self.links.flush_deferred_links(&mut self.context);
         self.enforce_memory_limit();
-        self.ingress.record_lateness(lateness - slack, self.now);
+        self.context
+            .ingress
+            .record_lateness(lateness - slack, self.context.now);
         self.publish_statistics(lateness - slack);
-        self.effects.push_back(Effect::FlushHistory);
+        self.context.effects.push_back(Effect::FlushHistory);
     }
 
     fn visit_slices(&mut self, step: usize) {
@@ -120,13 +138,16 @@ impl Engine {
             self.maintain_link(key, Duration::ZERO);
             self.finish_event();
         }
-        for key in self.streams.collect_key_slice(step, STREAM_PERIOD) {
-            self.maintain_stream(key);
+        for key in self.sessions.collect_key_slice(step, STREAM_PERIOD) {
+            self.sessions
+                .maintain_stream(key, &mut self.forwarder, &mut self.context);
         }
         self.finish_event();
-        for key in self.channels.collect_key_slice(step, CHANNEL_PERIOD) {
-            self.maintain_channel(key);
-            self.maintain_activation(key);
+        for key in self.forwarder.collect_key_slice(step, CHANNEL_PERIOD) {
+            self.forwarder
+                .maintain_channel(key, &mut self.links, &mut self.context);
+            self.forwarder
+                .maintain_activation(key, &mut self.links, &mut self.context);
         }
         self.finish_event();
         if step.is_multiple_of(CHANNEL_PERIOD) {
@@ -134,32 +155,39 @@ impl Engine {
             self.release_free_memory();
         }
         if step.is_multiple_of(STREAM_PERIOD) {
-            self.statistics.kernel_unsent_bytes = self.egress.get_kernel_unsent_bytes(self.now);
-            self.shared.streams.lock().remove_expired_tokens(self.now);
+            self.context.statistics.kernel_unsent_bytes = self
+                .context
+                .egress
+                .get_kernel_unsent_bytes(self.context.now);
+            self.context
+                .shared
+                .streams
+                .lock()
+                .remove_expired_tokens(self.context.now);
         }
     }
 
     fn release_free_memory(&mut self) {
-        self.links.release_capacity();
-        self.channels.release_capacity();
-        self.effects.push_back(Effect::ReleaseMemory);
+        self.links.release_link_capacity();
+        self.forwarder.release_channel_capacity();
+        self.context.effects.push_back(Effect::ReleaseMemory);
     }
 
     fn publish_statistics(&mut self, lateness: Duration) {
-        let statistics = &mut self.statistics;
+        let statistics = &mut self.context.statistics;
         statistics.link_count = self.links.len() as u64;
-        statistics.stream_count = self.streams.len() as u64;
+        statistics.stream_count = self.sessions.len() as u64;
         statistics.event_loop_lag =
             (statistics.event_loop_lag * 15 + lateness.min(MAX_LAG_SAMPLE)) / 16;
         let byte_count = mem::take(&mut statistics.unmetered_interactive_bytes);
         self.timer
             .interactive_bytes
-            .record_amount(byte_count as f64, self.now);
-        statistics.interactive_rate = self.timer.interactive_bytes.get_rate(self.now);
-        let channel_count = self.channels.len().max(1) as f64;
+            .record_amount(byte_count as f64, self.context.now);
+        statistics.interactive_rate = self.timer.interactive_bytes.get_rate(self.context.now);
+        let channel_count = self.forwarder.len().max(1) as f64;
         let meter = &mut self.timer.interactive_bytes_per_channel;
-        meter.record_amount(byte_count as f64 / channel_count, self.now);
-        statistics.sustained_interactive_rate = meter.get_rate(self.now) * channel_count;
-        *self.shared.statistics[self.index].lock() = statistics.clone();
+        meter.record_amount(byte_count as f64 / channel_count, self.context.now);
+        statistics.sustained_interactive_rate = meter.get_rate(self.context.now) * channel_count;
+        *self.context.shared.statistics[self.context.index].lock() = statistics.clone();
     }
 }

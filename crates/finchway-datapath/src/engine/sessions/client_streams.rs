@@ -1,25 +1,23 @@
 //! The client's side of opening and resuming a stream.
 
-use std::time::{Duration, Instant};
-
 use finchway_protocol::{
     ProtocolError,
-    liveness::HEARTBEAT_TIMEOUT,
     message::{OpenRequest, ResumePoint, StreamId, StreamMessage, StreamToken},
-    reason::{ResetReason, TeardownReason},
+    reason::ResetReason,
     stream::MIN_WINDOW,
 };
 use finchway_scheduler::priority::Backlog;
 use rand::RngExt;
 
-use super::Engine;
+use super::Sessions;
 use crate::{
-    circuit::channel::Channel,
     command::{Arrival, NewStream, WorkerCommand},
     effect::Effect,
+    engine::{context::Context, forwarder::Forwarder},
     history::StreamChange,
     socket::Pacing,
     stream::{
+        attachment::Attachment,
         client_end::{ClientEnd, StreamEvent},
         connection::Connection,
         ending::EndingEvent,
@@ -32,8 +30,13 @@ use crate::{
 /// A move's first flight ranks as low-rate, so that of an upload only fills the cell of its `Open`.
 const MAX_UNCONFIRMED_TRANSFER_BYTES: u64 = 256;
 
-impl Engine {
-    pub(super) fn create_client_stream(&mut self, request: NewStream) {
+impl Sessions {
+    pub fn create_client_stream(
+        &mut self,
+        request: NewStream,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
         let NewStream {
             locator,
             socket,
@@ -43,19 +46,19 @@ impl Engine {
         } = request;
         let end = ClientEnd::new(
             locator,
-            StreamToken(self.rng.random()),
+            StreamToken(context.rng.random()),
             target,
             success_reply,
-            self.now,
+            context.now,
         );
-        let mut stream = StreamState::new(locator, Side::Client(Box::new(end)), self.now);
+        let mut stream = StreamState::new(locator, Side::Client(Box::new(end)), context.now);
         stream.connection = Some(Connection::new(socket, Pacing::Unpaced));
         stream.sender.push_data(&early_data);
         stream.sender.hold_end(true);
-        if let Some(key) = self.insert_stream(stream)
+        if let Some(key) = self.insert_stream(stream, forwarder, context)
             && self.is_resetting_streams
         {
-            self.close_stream(key, Err(ResetReason::ConnectionReset));
+            self.close_stream(key, Err(ResetReason::ConnectionReset), forwarder, context);
         }
     }
 
@@ -64,52 +67,52 @@ impl Engine {
         key: StreamKey,
         circuit: Address,
         attach_count: u32,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
     ) {
         if self.streams[key].needs_circuit()
             && let Side::Client(client) = &mut self.streams[key].side
             && client.accept_attach_request(attach_count)
         {
-            self.prepare_move(key);
-            self.transfer_stream(key, circuit, Arrival::SendOpen);
+            self.prepare_move(key, forwarder, context);
+            self.transfer_stream(key, circuit, Arrival::SendOpen, forwarder, context);
         }
     }
 
-    /// Takes the total time for which the host has been suspended, which `now` does not include.
-    pub fn handle_suspend(&mut self, suspended_duration: Duration, now: Instant) {
-        let increase = suspended_duration.saturating_sub(self.suspended_duration);
-        (self.now, self.suspended_duration) = (now, self.suspended_duration + increase);
-        // The peers have closed these links, but their resets found nobody.
-        if increase > HEARTBEAT_TIMEOUT {
-            for key in self.links.collect_key_slice(0, 1) {
-                self.close_link(key, TeardownReason::LinkTimeout);
-            }
-            self.finish_event();
-        }
-    }
-
-    pub(super) fn reset_streams(&mut self) {
+    pub fn reset_streams(&mut self, forwarder: &mut Forwarder, context: &mut Context) {
         self.is_resetting_streams = true;
         for key in self.streams.collect_key_slice(0, 1) {
-            self.maintain_stream(key);
+            self.maintain_stream(key, forwarder, context);
         }
     }
 
     /// Resets the stream once its application has taken what was received, and its far end at once.
-    pub(super) fn abandon_stream(&mut self, key: StreamKey) {
+    pub(super) fn abandon_stream(
+        &mut self,
+        key: StreamKey,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
         let event = EndingEvent::Aborted(ResetReason::ConnectionReset);
-        self.streams[key].handle_ending_event(event, self.now);
-        self.deliver_stream_data(key);
+        self.streams[key].handle_ending_event(event, context.now);
+        self.deliver_stream_data(key, forwarder, context);
     }
 
-    pub(super) fn stop_receiving(&mut self, key: StreamKey, is_orderly: bool) {
+    pub(super) fn stop_receiving(
+        &mut self,
+        key: StreamKey,
+        is_orderly: bool,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
         self.streams[key]
-            .handle_ending_event(EndingEvent::ApplicationLeft { is_orderly }, self.now);
-        self.update_stream(key);
+            .handle_ending_event(EndingEvent::ApplicationLeft { is_orderly }, context.now);
+        self.update_stream(key, forwarder, context);
     }
 
     /// Gives up the socket of a stream that remains only to carry its reset.
-    pub(super) fn release_application(&mut self, key: StreamKey) {
-        self.deregister_connection(key);
+    pub(super) fn release_application(&mut self, key: StreamKey, context: &mut Context) {
+        self.deregister_connection(key, context);
         let stream = &mut *self.streams[key];
         stream.update_close_mode();
         if let Side::Client(client) = &mut stream.side
@@ -119,16 +122,17 @@ impl Engine {
                 client.confirm_possible_open(&mut connection),
                 Some(client.create_update(StreamEvent::Released)),
             ];
-            self.effects
+            context
+                .effects
                 .extend(updates.into_iter().flatten().map(Effect::Stream));
         }
     }
 
     /// Relates the data sent so far to the circuit's probes, so that a move need not repeat it.
-    pub(super) fn mark_sent_data(&mut self, key: StreamKey) {
+    pub(super) fn mark_sent_data(&mut self, key: StreamKey, forwarder: &mut Forwarder) {
         let stream = &mut *self.streams[key];
         if let (Side::Client(client), Some(attachment)) = (&mut stream.side, &mut stream.attachment)
-            && let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer()
+            && let Some(multiplexer) = forwarder.get_multiplexer(attachment.channel)
         {
             let prober = &multiplexer.monitor.prober;
             // A receipt does not show that the far end has accepted the open.
@@ -146,18 +150,26 @@ impl Engine {
     }
 
     /// Tells the client if one of its streams should leave the queue of other streams' cells.
-    pub(super) fn report_blocking(&mut self, key: StreamKey) {
+    pub(super) fn report_blocking(
+        &mut self,
+        key: StreamKey,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
         let stream = &mut *self.streams[key];
         let (Side::Client(client), Some(attachment)) = (&stream.side, &stream.attachment) else {
             return;
         };
-        let channel = &mut self.channels[attachment.channel];
+        let channel = &forwarder[attachment.channel];
         // No move avoids a wait for the client's own uplink, and each one restarts that wait.
         let is_move_unsent =
             stream.epoch > 0 && attachment.is_opening() && channel.get_backlog() == Backlog::Ready;
-        let link_delay = (self.egress.get_sample(channel.socket_index)).compute_queue_delay();
+        let link_delay = (context.egress.get_sample(channel.socket_index)).compute_queue_delay();
         let has_credit = channel.get_backlog() != Backlog::Blocked;
-        let Some(prober) = channel.get_multiplexer().map(|end| &end.monitor.prober) else {
+        let Some(prober) = forwarder
+            .get_multiplexer(attachment.channel)
+            .map(|end| &end.monitor.prober)
+        else {
             return;
         };
         let last_bulk_input_at = prober.get_last_bulk_input_time();
@@ -166,36 +178,41 @@ impl Engine {
             && prober.is_receiving_bulk()
             && stream.traffic.is_absent_from_input(last_bulk_input_at);
         if let Some(event) = stream.traffic.poll_blocking(
-            !is_move_unsent && prober.has_bulk_queue(self.now - 2 * link_delay),
+            !is_move_unsent && prober.has_bulk_queue(context.now - 2 * link_delay),
             last_bulk_input_at,
             stream.sender.get_unsent_bytes(),
             client.is_awaiting_confirmation() || is_behind_downloads,
         ) {
-            self.effects
+            context
+                .effects
                 .push_back(Effect::Stream(client.create_update(event)));
         }
     }
 
-    pub(super) fn reset_attachments(&mut self, attachments: Vec<(Address, StreamId)>) {
+    pub(super) fn reset_attachments(
+        &mut self,
+        attachments: Vec<(Address, StreamId)>,
+        context: &mut Context,
+    ) {
         for (Address { worker, key }, id) in attachments {
             let reason = ResetReason::ConnectionReset;
-            self.send_command(worker, WorkerCommand::Reset { key, id, reason });
+            context.send_command(worker, WorkerCommand::Reset { key, id, reason });
         }
     }
 
-    fn prepare_move(&mut self, key: StreamKey) {
-        self.mark_sent_data(key);
+    fn prepare_move(&mut self, key: StreamKey, forwarder: &mut Forwarder, context: &mut Context) {
+        self.mark_sent_data(key, forwarder);
         let stream = &mut *self.streams[key];
         let (Side::Client(client), Some(attachment)) = (&mut stream.side, &stream.attachment)
         else {
             return;
         };
         let circuit = Address {
-            worker: self.index,
+            worker: context.index,
             key: attachment.channel,
         };
         client.record_departure(circuit, attachment.id);
-        let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer() else {
+        let Some(multiplexer) = forwarder.get_multiplexer(attachment.channel) else {
             return;
         };
         if !client.is_awaiting_confirmation() {
@@ -208,13 +225,15 @@ impl Engine {
         if client.has_opened() {
             multiplexer.insert_departed_stream(attachment.id, key, attachment.input_offset);
         }
-        self.update_monitor(circuit.key);
+        self.update_monitor(circuit.key, forwarder, context);
     }
 
     pub(super) fn handle_opened(
         &mut self,
         key: StreamKey,
         resume_point: ResumePoint,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
     ) -> Result<(), ProtocolError> {
         let stream = &mut *self.streams[key];
         let (Side::Client(client), Some(attachment)) = (&mut stream.side, &stream.attachment)
@@ -232,36 +251,40 @@ impl Engine {
         {
             connection.write_reply(&success_reply);
         }
-        self.effects
+        context
+            .effects
             .push_back(Effect::Stream(client.create_update(StreamEvent::Opened)));
         stream.record_confirmation();
-        stream.record_change(&mut self.history, StreamChange::Opened);
+        stream.record_change(&mut context.history, StreamChange::Opened);
         if is_resume {
-            self.statistics.resume_count += 1;
-            self.record_initial_backlog(key, channel);
+            context.statistics.resume_count += 1;
+            self.record_initial_backlog(key, channel, forwarder, context);
         }
-        self.reset_attachments(earlier_attachments);
+        self.reset_attachments(earlier_attachments, context);
         Ok(())
     }
 
-    pub(super) fn send_open(&mut self, key: StreamKey, channel: ChannelKey) {
+    pub(super) fn send_open(
+        &mut self,
+        key: StreamKey,
+        channel: ChannelKey,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
         let stream = &mut *self.streams[key];
         let has_failed = stream.has_failed();
-        stream.handle_ending_event(EndingEvent::Rewound, self.now);
+        stream.handle_ending_event(EndingEvent::Rewound, context.now);
         let Side::Client(client) = &mut stream.side else {
             return;
         };
-        let multiplexer = self
-            .channels
-            .get_mut(channel)
-            .and_then(Channel::get_multiplexer);
+        let multiplexer = forwarder.get_multiplexer(channel);
         let Some(multiplexer) = multiplexer.filter(|multiplexer| {
             multiplexer.has_vacancy()
                 && (multiplexer.get_far_end() == client.get_far_end() || !client.is_pinned())
         }) else {
-            return self
+            return context
                 .effects
-                .push_back(Effect::Stream(client.report_detached(self.now)));
+                .push_back(Effect::Stream(client.report_detached(context.now)));
         };
 
         let mut send_offset = 0;
@@ -272,9 +295,9 @@ impl Engine {
                 (stream.sender).limit_unconfirmed_bytes(MAX_UNCONFIRMED_TRANSFER_BYTES);
             }
         } else if has_failed {
-            return self.close_stream(key, Err(ResetReason::ConnectionReset));
+            return self.close_stream(key, Err(ResetReason::ConnectionReset), forwarder, context);
         } else {
-            client.set_far_end(multiplexer.get_far_end(), StreamToken(self.rng.random()));
+            client.set_far_end(multiplexer.get_far_end(), StreamToken(context.rng.random()));
             stream.epoch = 0;
             let rewound = stream.sender.rewind_to(ResumePoint {
                 received_offset: 0,
@@ -283,7 +306,7 @@ impl Engine {
             rewound.expect("nothing is acknowledged before the stream opens");
         }
         let (target, sent_at) = client
-            .start_open(self.now + self.suspended_duration)
+            .start_open(context.now + context.suspended_duration)
             .filter(|_| !has_failed)
             .unzip();
         let resume_point = stream.receiver.take_resume_point();
@@ -312,9 +335,14 @@ impl Engine {
         );
         // An upload may leave the circuit without credit for a cell, and thus without a probe, for seconds.
         if multiplexer.monitor.prober.has_unconfirmed_bulk() {
-            multiplexer.monitor.prober.request_probe(self.now);
+            multiplexer.monitor.prober.request_probe(context.now);
         }
         let id = multiplexer.allocate_stream_id();
-        self.attach_stream(key, channel, id, message, resume_point.received_offset);
+        self.attach_stream(
+            key,
+            Attachment::new(channel, id, message, resume_point.received_offset),
+            forwarder,
+            context,
+        );
     }
 }

@@ -6,11 +6,11 @@ use finchway_protocol::{
 };
 use finchway_scheduler::priority::Source;
 
-use super::{Engine, IO_BUFFER_SIZE};
+use super::Sessions;
 use crate::{
+    engine::{IO_BUFFER_SIZE, context::Context, forwarder::Forwarder},
     ingress::ReadKind,
     memory::Charge,
-    socket::table::SocketOwner,
     stream::{connection::Connection, state::StreamState},
     table::StreamKey,
 };
@@ -25,68 +25,60 @@ const DISCARD_SECONDS: f64 = 0.05;
 /// a server that is blocked in a write would never read what it is owed.
 const EXHAUSTED_QUOTA_RATE: f64 = 256e3;
 
-impl Engine {
-    /// Sends the announcements and the requests, and opens the windows, that are due.
-    pub(super) fn serve_ingress(&mut self) {
-        self.ingress.update_rates(&self.shared.uplink, self.now);
-        self.ingress.set_circuit_count(self.channels.len());
-        self.send_announcements();
-        while let Some(key) = self.ingress.servers.pop_request(self.now) {
+impl Sessions {
+    /// Writes the held requests for whose answers the downlink now has room.
+    pub fn release_due_requests(&mut self, forwarder: &mut Forwarder, context: &mut Context) {
+        while let Some(key) = context.ingress.servers.pop_request(context.now) {
             if let Some((connection, _)) = self
                 .streams
                 .get_mut(key)
                 .and_then(|stream| split_stream(stream))
             {
-                self.ingress
+                context
+                    .ingress
                     .servers
-                    .release_request(&mut connection.input, self.now);
-                self.deliver_stream_data(key);
+                    .release_request(&mut connection.input, context.now);
+                self.deliver_stream_data(key, forwarder, context);
             }
-        }
-        self.finish_event();
-        loop {
-            let servers = &mut self.ingress.servers;
-            let key = if let Some((key, quantum)) = servers.select_turn(self.now) {
-                let (connection, sender) =
-                    split_stream(&mut self.streams[key]).expect("the stream has a socket");
-                servers.grant_turn(
-                    &mut connection.input,
-                    quantum,
-                    sender.get_unsent_bytes(),
-                    self.now,
-                );
-                key
-            } else if let Some(key) = servers.pop_due_stream(self.now) {
-                key
-            } else {
-                return;
-            };
-            self.update_stream(key);
-            self.finish_event();
         }
     }
 
-    pub(super) fn send_announcements(&mut self) {
-        while let Some(announcement) = self.ingress.pop_announcement() {
-            if let Some(SocketOwner::Link(key)) = self.sockets.get_owner(announcement.socket) {
-                if announcement.is_urgent {
-                    self.send_control_frame(key, &announcement.frame);
-                } else {
-                    self.links[key].queue_control_frame(&announcement.frame);
-                }
-            }
-        }
+    /// Reads the next server whose window is due to open. Returns false if there is none.
+    pub fn serve_next_window(&mut self, forwarder: &mut Forwarder, context: &mut Context) -> bool {
+        let servers = &mut context.ingress.servers;
+        let key = if let Some((key, quantum)) = servers.select_turn(context.now) {
+            let (connection, sender) =
+                split_stream(&mut self.streams[key]).expect("the stream has a socket");
+            servers.grant_turn(
+                &mut connection.input,
+                quantum,
+                sender.get_unsent_bytes(),
+                context.now,
+            );
+            key
+        } else if let Some(key) = servers.pop_due_stream(context.now) {
+            key
+        } else {
+            return false;
+        };
+        self.update_stream(key, forwarder, context);
+        true
     }
 
     /// Counts the socket's arrivals, and passes on as many as the stream needs.
-    pub(super) fn read_stream_data(&mut self, key: StreamKey) {
-        let has_arrivals = self.count_stream_arrivals(key);
-        let pressure = self.memory.compute_pressure(self.streams[key].charge);
+    pub(super) fn read_stream_data(
+        &mut self,
+        key: StreamKey,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
+        let has_arrivals = self.count_stream_arrivals(key, forwarder, context);
+        let pressure = context.memory.compute_pressure(self.streams[key].charge);
         let Some((connection, sender)) = split_stream(&mut self.streams[key]) else {
             return;
         };
         connection.input.set_memory_pressure(pressure);
-        let (servers, now) = (&mut self.ingress.servers, self.now);
+        let (servers, now) = (&mut context.ingress.servers, context.now);
         if connection.is_read_closed() || connection.is_read_finished() {
             servers.remove_stream(&mut connection.input, now);
         }
@@ -104,7 +96,7 @@ impl Engine {
             }
         }
         while !connection.is_read_finished()
-            && let new_bytes @ 1.. = self.memory.poll_read_size(sender)
+            && let new_bytes @ 1.. = context.memory.poll_read_size(sender)
             && let unsent_bytes = sender.get_unsent_bytes()
             && (kind.is_some()
                 || connection.input.update_deficit(unsent_bytes, now) >= UNPACED_READ_SIZE
@@ -131,31 +123,36 @@ impl Engine {
     }
 
     /// Discards input that the stream's other end no longer takes.
-    pub(super) fn drain_stream(&mut self, key: StreamKey) {
+    pub(super) fn drain_stream(&mut self, key: StreamKey, context: &mut Context) {
         if !self.streams[key].is_draining() {
             return;
         }
         self.draining_streams.insert(key);
-        let mut rate = self.egress.get_shard_rate() as f64;
-        if self.shared.is_quota_exhausted() {
+        let mut rate = context.egress.get_shard_rate() as f64;
+        if context.shared.is_quota_exhausted() {
             rate = rate.min(EXHAUSTED_QUOTA_RATE);
         }
         let limit = rate * DISCARD_SECONDS;
         let limit = (limit as usize).div_ceil(self.draining_streams.len());
         let stream = &mut *self.streams[key];
-        if let byte_count @ 1.. = stream.update_drain(&mut self.read_buffer, limit, self.now)
+        if let byte_count @ 1.. = stream.update_drain(&mut self.read_buffer, limit, context.now)
             && let Some(connection) = &stream.connection
             && let Some((index, Some(_))) = connection.registration
         {
-            self.statistics.received_bytes += byte_count as u64;
-            self.egress.record_read(index, byte_count, self.now);
+            context.statistics.received_bytes += byte_count as u64;
+            context.egress.record_read(index, byte_count, context.now);
         }
     }
 
     /// Counts bytes when they reach the kernel, not when they are read: that is when their ACKs
     /// leave, and the rate at which a backlogged stream is read says nothing about its demand.
     /// Returns whether there were any.
-    fn count_stream_arrivals(&mut self, key: StreamKey) -> bool {
+    fn count_stream_arrivals(
+        &mut self,
+        key: StreamKey,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) -> bool {
         let stream = &mut *self.streams[key];
         let charge = stream.charge;
         let Some((connection, sender)) = split_stream(stream) else {
@@ -163,42 +160,42 @@ impl Engine {
         };
         let is_deferred = connection.is_readable()
             && !connection.is_read_closed()
-            && (self.ingress.servers).defers_first_read(&mut connection.input, self.now);
+            && (context.ingress.servers).defers_first_read(&mut connection.input, context.now);
         if is_deferred || !connection.take_readiness() {
             return false;
         }
-        let spare_bytes = self.memory.get_spare_window_bytes(charge);
+        let spare_bytes = context.memory.get_spare_window_bytes(charge);
         let (input, unsent_bytes) = (&mut connection.input, sender.get_unsent_bytes());
-        input.set_memory_share(self.memory.get_spare_window_bytes(Charge::default()));
+        input.set_memory_share(context.memory.get_spare_window_bytes(Charge::default()));
         input.limit_growth(&*connection.socket, spare_bytes);
         let byte_count = input.count_arrivals(&*connection.socket, unsent_bytes);
         if byte_count == 0 {
             return false;
         }
         let source =
-            match self
+            match context
                 .ingress
-                .record_stream_input(input, byte_count, unsent_bytes, self.now)
+                .record_stream_input(input, byte_count, unsent_bytes, context.now)
             {
                 Demand::Low => Source::Local,
                 demand => Source::Declared(demand),
             };
         if let Some((index, Some(_))) = connection.registration {
-            self.statistics.record_read(byte_count);
-            self.egress.record_read(index, byte_count, self.now);
+            context.statistics.record_read(byte_count);
+            context.egress.record_read(index, byte_count, context.now);
         }
         if let Some(channel) = stream
             .attachment
             .as_ref()
             .map(|attachment| attachment.channel)
         {
-            self.scheduler.record_arrival(
-                self.channels[channel].flow,
+            context.scheduler.record_arrival(
+                forwarder[channel].flow,
                 byte_count,
                 source,
-                self.now,
+                context.now,
             );
-            self.schedule_channel(channel);
+            self.schedule_messages(channel, forwarder, context);
         }
         true
     }

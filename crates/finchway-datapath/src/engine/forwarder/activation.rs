@@ -9,10 +9,11 @@ use finchway_protocol::{
     reason::TeardownReason,
 };
 
-use super::Engine;
+use super::Forwarder;
 use crate::{
     circuit::channel::{Role, StandbyState},
     command::WorkerCommand,
+    engine::{context::Context, links::Links},
     table::ChannelKey,
 };
 
@@ -20,10 +21,15 @@ use crate::{
 /// client to move the streams to another route.
 const MAX_SILENT_ATTEMPT_COUNT: u8 = 4;
 
-impl Engine {
+impl Forwarder {
     /// At the node that built it, activates a standby that has had streams in two maintenance periods, so that
     /// transfers get free slots first. At a relay, repeats a refused activation.
-    pub(super) fn maintain_activation(&mut self, key: ChannelKey) {
+    pub fn maintain_activation(
+        &mut self,
+        key: ChannelKey,
+        links: &mut Links,
+        context: &mut Context,
+    ) {
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };
@@ -33,29 +39,29 @@ impl Engine {
                 attempt_count: MAX_SILENT_ATTEMPT_COUNT,
             }) = channel.standby_state
             {
-                self.send_draining(key, TeardownReason::ActivationRefused, None);
+                self.send_draining(key, TeardownReason::ActivationRefused, None, links, context);
             }
         } else if (channel.get_multiplexer()).is_some_and(|end| !end.streams.is_empty()) {
             match channel.standby_state {
                 Some(StandbyState::Unused) => channel.standby_state = Some(StandbyState::Used),
-                _ => self.send_activation(key),
+                _ => self.send_activation(key, links, context),
             }
         }
     }
 
     /// Sends at most one frame on each outbound channel of a standby.
-    pub(super) fn send_activation(&mut self, key: ChannelKey) {
+    pub fn send_activation(&mut self, key: ChannelKey, links: &mut Links, context: &mut Context) {
         if let Some(channel) = self.channels.get_mut(key)
             && channel.standby_state.take().is_some()
         {
             let (link, circuit_id) = (channel.link, channel.get_circuit_id());
-            self.send_control_frame(link, &Frame::Activate { circuit_id });
+            links.send_control_frame(link, &Frame::Activate { circuit_id }, context);
         }
     }
 
     /// Only a guard passes the frame on. A far end has a reserve for each of its streams, and a frame
     /// that crossed the middle would let a guard mark the circuit for a colluding exit.
-    pub(super) fn handle_activation(&mut self, key: ChannelKey) {
+    pub fn handle_activation(&mut self, key: ChannelKey, context: &mut Context) {
         let channel = &mut self.channels[key];
         if !channel.is_inbound || channel.standby_state != Some(StandbyState::Unused) {
             return;
@@ -66,7 +72,7 @@ impl Engine {
             .and_then(|position| HopRole::for_relay(position, CircuitPurpose::Standby));
         if let (Role::Forwarding(next), Some(HopRole::Guard)) = (&channel.role, role) {
             let next = *next;
-            self.send_command(next.worker, WorkerCommand::SendActivation(next.key));
+            context.send_command(next.worker, WorkerCommand::SendActivation(next.key));
         }
     }
 }

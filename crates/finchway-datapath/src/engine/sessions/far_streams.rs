@@ -5,18 +5,20 @@ use std::time::Duration;
 use finchway_protocol::{
     ProtocolError,
     frame::Demand,
-    message::{MAX_HOST_LENGTH, OpenRequest, StreamId, StreamMessage, Target},
+    message::{MAX_HOST_LENGTH, StreamMessage, Target},
     reason::ResetReason,
 };
 
-use super::Engine;
+use super::Sessions;
 use crate::{
-    command::{Arrival, StreamAction, WorkerCommand},
+    command::{Arrival, IncomingOpen, StreamAction, WorkerCommand},
     effect::CircuitUpdate,
+    engine::{context::Context, forwarder::Forwarder},
     memory::Permit,
     socket::{Pacing, Socket},
     statistics::EvictionReason,
     stream::{
+        attachment::Attachment,
         connection::Connection,
         ending::EndingEvent,
         far_end::FarEnd,
@@ -25,13 +27,15 @@ use crate::{
     table::{Address, ChannelKey, StreamKey},
 };
 
-impl Engine {
+impl Sessions {
     pub(super) fn connect_far_stream(
         &mut self,
         key: StreamKey,
         socket: Socket,
         pacing: Pacing,
         permit: Permit,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
     ) {
         let stream = &mut *self.streams[key];
         let (Side::Far(far_end), None) = (&mut stream.side, &stream.connection) else {
@@ -39,22 +43,23 @@ impl Engine {
         };
         far_end.permit = Some(permit);
         stream.connection = Some(Connection::new(socket, pacing));
-        if self.register_connection(key) {
-            self.deliver_stream_data(key);
+        if self.register_connection(key, forwarder, context) {
+            self.deliver_stream_data(key, forwarder, context);
         }
     }
 
     pub(super) fn handle_open(
         &mut self,
         channel: ChannelKey,
-        id: StreamId,
-        request: OpenRequest,
-        previous_id: Option<StreamId>,
+        open: IncomingOpen,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
     ) -> Result<(), ProtocolError> {
-        if !self.channels[channel].allows_streams() {
+        let (id, request) = (open.id, &open.request);
+        if !forwarder[channel].allows_streams() {
             return Err(ProtocolError::Unexpected("a stream at this position"));
         }
-        let Some(multiplexer) = self.get_multiplexer(channel) else {
+        let Some(multiplexer) = forwarder.get_multiplexer(channel) else {
             return Ok(());
         };
         multiplexer.check_vacancy(id)?;
@@ -69,74 +74,82 @@ impl Engine {
                     limit: MAX_HOST_LENGTH,
                 });
             }
-            let mut registry = self.shared.streams.lock();
-            let is_new = registry.claim_token(request.token, self.index, sent_at, self.now);
+            let mut registry = context.shared.streams.lock();
+            let is_new = registry.claim_token(request.token, context.index, sent_at, context.now);
             if request.epoch > 0 {
-                registry.record_repeated_open(request.token, self.channels[channel].name, self.now);
+                registry.record_repeated_open(request.token, forwarder[channel].name, context.now);
             }
             drop(registry);
             if is_new {
-                self.create_far_stream(channel, id, &request, target.clone());
-                return Ok(());
+                return self.create_far_stream(channel, &open, target.clone(), forwarder, context);
             }
         }
         if request.epoch > 0
-            && let Some(multiplexer) = self.get_multiplexer(channel)
+            && let Some(multiplexer) = forwarder.get_multiplexer(channel)
         {
             multiplexer.insert_arriving_stream(id);
         }
-        let circuit = self.to_address(channel);
+        let circuit = context.to_address(channel);
         let token = request.token;
-        let action = StreamAction::Resume {
-            circuit,
-            id,
-            request,
-            previous_id,
-        };
-        self.send_command(self.index, WorkerCommand::Stream(token, Box::new(action)));
+        let action = StreamAction::Resume(circuit, open);
+        context.send_command(
+            context.index,
+            WorkerCommand::Stream(token, Box::new(action)),
+        );
         Ok(())
     }
 
     fn create_far_stream(
         &mut self,
         channel: ChannelKey,
-        id: StreamId,
-        request: &OpenRequest,
+        open: &IncomingOpen,
         target: Target,
-    ) {
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) -> Result<(), ProtocolError> {
+        let request = &open.request;
         let far_end = FarEnd::new(request.epoch);
-        let mut stream = StreamState::new(request.token, Side::Far(far_end), self.now);
+        let mut stream = StreamState::new(request.token, Side::Far(far_end), context.now);
         stream.epoch = request.epoch;
         let key = self
-            .insert_stream(stream)
+            .insert_stream(stream, forwarder, context)
             .expect("the stream has no socket to register");
-        self.confirm_attachment(key, channel, id, request, None);
-        if self
-            .get_multiplexer(channel)
-            .is_some_and(|multiplexer| multiplexer.is_released())
+        let result = self.confirm_attachment(key, channel, open, forwarder, context);
+        if result.is_err()
+            || forwarder
+                .get_multiplexer(channel)
+                .is_some_and(|end| end.is_released())
         {
-            return self.reject_stream(key, ResetReason::Overloaded);
+            self.reject_stream(key, ResetReason::Overloaded, forwarder, context);
+            return result;
         }
-        self.report_circuit(
+        context.report_circuit(
             channel,
             CircuitUpdate::StreamRequested {
                 token: request.token,
                 target,
             },
         );
+        Ok(())
     }
 
     /// Closes the stream for the control plane, which may give an open failure as `reason`.
-    pub(super) fn reject_stream(&mut self, key: StreamKey, reason: ResetReason) {
+    pub(super) fn reject_stream(
+        &mut self,
+        key: StreamKey,
+        reason: ResetReason,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
         let Some(stream) = self.streams.get(key) else {
             return;
         };
         let reason = if reason.is_open_failure() && stream.connection.is_some() {
             ResetReason::ConnectionReset
         } else {
-            (self.shared.streams.lock()).select_answer(stream.locator, stream.epoch, reason)
+            (context.shared.streams.lock()).select_answer(stream.locator, stream.epoch, reason)
         };
-        self.close_stream(key, Err(reason));
+        self.close_stream(key, Err(reason), forwarder, context);
     }
 
     /// Runs on the stream's worker, which need not be that of `circuit`.
@@ -144,10 +157,11 @@ impl Engine {
         &mut self,
         key: Result<StreamKey, ResetReason>,
         circuit: Address,
-        id: StreamId,
-        request: &OpenRequest,
-        previous_id: Option<StreamId>,
+        open: IncomingOpen,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
     ) {
+        let (id, request) = (open.id, &open.request);
         // A stream that has failed remains only to deliver what it has received.
         let key = key.and_then(|key| self.streams[key].get_failure_reason().map_or(Ok(key), Err));
         let reason = match key {
@@ -157,11 +171,13 @@ impl Engine {
                     far_end.record_resume(request, stream.epoch);
                 }
                 stream.epoch = request.epoch;
-                self.statistics.resume_count += 1;
+                context.statistics.resume_count += 1;
                 return self.transfer_stream(
                     key,
                     circuit,
-                    Arrival::ConfirmOpen(id, Box::new(request.clone()), previous_id),
+                    Arrival::ConfirmOpen(Box::new(open)),
+                    forwarder,
+                    context,
                 );
             }
             // The request was delayed on a circuit that the client has left.
@@ -169,10 +185,10 @@ impl Engine {
             // A first attempt has delivered nothing, so the client may try another circuit.
             Err(_) if request.epoch == 0 => ResetReason::Busy,
             Err(reason) => {
-                (self.shared.streams.lock()).select_answer(request.token, request.epoch, reason)
+                (context.shared.streams.lock()).select_answer(request.token, request.epoch, reason)
             }
         };
-        self.send_command(
+        context.send_command(
             circuit.worker,
             WorkerCommand::Reset {
                 key: circuit.key,
@@ -187,61 +203,70 @@ impl Engine {
         &mut self,
         key: StreamKey,
         channel: ChannelKey,
-        id: StreamId,
-        request: &OpenRequest,
-        previous_id: Option<StreamId>,
-    ) {
-        let Some(multiplexer) = self.get_multiplexer(channel) else {
-            return;
+        open: &IncomingOpen,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) -> Result<(), ProtocolError> {
+        let (id, request) = (open.id, &open.request);
+        let Some(multiplexer) = forwarder.get_multiplexer(channel) else {
+            return Ok(());
         };
         let early_input = multiplexer.take_early_input(id);
         let vacancy = multiplexer.check_vacancy(id);
         if self.streams[key].connection.is_some()
-            && let Some(multiplexer) = self.get_multiplexer(channel)
+            && let Some(multiplexer) = forwarder.get_multiplexer(channel)
         {
             multiplexer.record_resume();
         }
         let stream = &mut self.streams[key];
-        if let Err(error) = vacancy.and_then(|()| stream.sender.rewind_to(request.resume_point)) {
-            return self.reject_circuit_input(channel, error);
-        }
-        if let (Side::Far(far_end), Some(id)) = (&stream.side, previous_id)
-            && let Some(offset) = far_end.find_sent_offset(self.channels[channel].name, id)
+        vacancy?;
+        stream.sender.rewind_to(request.resume_point)?;
+        if let (Side::Far(far_end), Some(id)) = (&stream.side, open.previous_id)
+            && let Some(offset) = far_end.find_sent_offset(forwarder[channel].name, id)
         {
             stream.sender.skip_to(offset);
         }
         stream.record_confirmation();
-        stream.handle_ending_event(EndingEvent::Rewound, self.now);
+        stream.handle_ending_event(EndingEvent::Rewound, context.now);
         let confirmation = StreamMessage::Opened(stream.receiver.take_resume_point());
-        self.attach_stream(key, channel, id, confirmation, request.send_offset);
+        self.attach_stream(
+            key,
+            Attachment::new(channel, id, confirmation, request.send_offset),
+            forwarder,
+            context,
+        );
         for message in early_input.iter_messages() {
-            if self.streams[key].attachment.is_some()
-                && let Err(error) = self.handle_stream_message(key, message, Demand::Low)
-            {
-                self.reject_circuit_input(channel, error);
+            if self.streams[key].attachment.is_some() {
+                self.handle_stream_message(key, message, Demand::Low, forwarder, context)?;
             }
-            self.deliver_updated_streams();
+            self.deliver_updated_streams(forwarder, context);
         }
+        Ok(())
     }
 
     /// Requests a receipt for a confirmation in the cell that is being written.
-    pub(super) fn mark_confirmation(&mut self, key: StreamKey) {
+    pub(super) fn mark_confirmation(&mut self, key: StreamKey, forwarder: &mut Forwarder) {
         let stream = &mut *self.streams[key];
         if let (Side::Far(_), Some(attachment)) = (&stream.side, &mut stream.attachment)
             && attachment.confirmation_probe.is_none()
             && !attachment.is_opening()
-            && let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer()
+            && let Some(multiplexer) = forwarder.get_multiplexer(attachment.channel)
         {
             attachment.confirmation_probe = Some(multiplexer.monitor.prober.require_probe());
         }
     }
 
-    pub(super) fn close_expendable_streams(&mut self) {
+    pub fn close_expendable_streams(&mut self, forwarder: &mut Forwarder, context: &mut Context) {
         for key in self.streams.collect_key_slice(0, 1) {
-            if self.streams[key].is_drain_expendable(self.now) {
-                self.evict_stream(key, EvictionReason::DrainTimeout);
-            } else if self.streams[key].is_expendable(self.now) {
-                self.fail_stream(key, self.streams[key].get_expiry_reason());
+            if self.streams[key].is_drain_expendable(context.now) {
+                self.evict_stream(key, EvictionReason::DrainTimeout, forwarder, context);
+            } else if self.streams[key].is_expendable(context.now) {
+                self.fail_stream(
+                    key,
+                    self.streams[key].get_expiry_reason(),
+                    forwarder,
+                    context,
+                );
             }
         }
     }

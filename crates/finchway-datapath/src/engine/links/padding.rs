@@ -8,8 +8,8 @@ use finchway_protocol::{
 };
 use finchway_scheduler::priority::{Backlog, FlowClass, Source};
 
-use super::Engine;
-use crate::{egress::FlowOwner, link::Padding, table::LinkKey};
+use super::Links;
+use crate::{egress::FlowOwner, engine::context::Context, link::Padding, table::LinkKey};
 
 /// No circuit has the identifier 0, so the peer only measures this frame.
 const PADDING_FRAME: Frame<'static> = Frame::Cell {
@@ -22,26 +22,27 @@ const PADDING_FRAME: Frame<'static> = Frame::Cell {
 const MAX_LOW_RATE_WAIT: Duration = Duration::from_millis(50);
 const PAUSE_DURATION: Duration = Duration::from_millis(200);
 
-impl Engine {
+impl Links {
     /// Priority does not protect a cell that waits for its socket's window, while padding on other
     /// links takes the line and causes losses.
-    pub(super) fn record_low_rate_wait(&mut self, wait: Duration) {
+    pub fn record_low_rate_wait(&mut self, wait: Duration, context: &mut Context) {
         if wait > MAX_LOW_RATE_WAIT {
-            self.padding_resumes_at = self.now + PAUSE_DURATION;
+            self.padding_resumes_at = context.now + PAUSE_DURATION;
         }
     }
 
     /// A `cell_count` replaces the cells that still wait, but keeps as many again, so that a full pacer stays in use.
-    pub(super) fn send_padding(
+    pub fn send_padding(
         &mut self,
         key: LinkKey,
         duration: Duration,
         cell_count: Option<usize>,
+        context: &mut Context,
     ) {
         let Some(link) = self
             .links
             .get_mut(key)
-            .filter(|_| self.now >= self.padding_resumes_at)
+            .filter(|_| context.now >= self.padding_resumes_at)
         else {
             return;
         };
@@ -50,38 +51,46 @@ impl Engine {
             None => {
                 let socket = link.socket_index;
                 let flow =
-                    (self.scheduler).add_flow(socket, FlowClass::Padding, FlowOwner::Padding);
+                    (context.scheduler).add_flow(socket, FlowClass::Padding, FlowOwner::Padding);
                 (flow, 0)
             }
         };
         link.padding = Some(Padding {
             flow,
-            until: self.now + duration,
+            until: context.now + duration,
             remaining_cell_count: cell_count.map(|count| count + waiting_cell_count.min(count)),
         });
         let source = Source::Declared(Demand::MAX);
-        self.scheduler.record_arrival(flow, 0, source, self.now);
-        self.scheduler.mark_ready(flow, self.now);
+        context
+            .scheduler
+            .record_arrival(flow, 0, source, context.now);
+        context.scheduler.mark_ready(flow, context.now);
     }
 
-    pub(super) fn stop_padding(&mut self, key: LinkKey) {
+    pub(super) fn stop_padding(&mut self, key: LinkKey, context: &mut Context) {
         if let Some(padding) = self.links[key].padding.take() {
-            self.scheduler.remove_flow(padding.flow);
+            context.scheduler.remove_flow(padding.flow);
         }
     }
 
-    pub(super) fn serve_padding_flow(&mut self, key: LinkKey, output: &mut [u8]) -> usize {
+    pub fn serve_padding_flow(
+        &mut self,
+        key: LinkKey,
+        output: &mut [u8],
+        context: &mut Context,
+    ) -> usize {
         let length = PADDING_FRAME.encode(output);
         match &mut self.links[key].padding {
             Some(padding)
                 if padding.remaining_cell_count.is_none_or(|count| count > 1)
-                    && (self.padding_resumes_at..padding.until).contains(&self.now) =>
+                    && (self.padding_resumes_at..padding.until).contains(&context.now) =>
             {
                 padding.remaining_cell_count = padding.remaining_cell_count.map(|count| count - 1);
-                self.scheduler
-                    .record_service(padding.flow, length, Backlog::Ready, self.now);
+                context
+                    .scheduler
+                    .record_service(padding.flow, length, Backlog::Ready, context.now);
             }
-            _ => self.stop_padding(key),
+            _ => self.stop_padding(key, context),
         }
         length
     }

@@ -15,7 +15,7 @@ use finchway_protocol::{
 };
 use finchway_scheduler::priority::FlowClass;
 
-use super::Engine;
+use super::{ClosedEnd, Forwarder};
 use crate::{
     circuit::{
         cell_queue::CellBatch,
@@ -25,117 +25,136 @@ use crate::{
     command::WorkerCommand,
     effect::{CircuitUpdate, Effect},
     egress::FlowOwner,
+    engine::{context::Context, links::Links},
     history::{ChannelName, Direction, Event},
     memory::Permit,
-    statistics::count_reason,
     table::{Address, ChannelKey, LinkKey},
 };
 
-impl Engine {
-    /// Sends `request` on a link, unless that is closed. The answer is a [`CircuitUpdate::Message`]:
-    /// `Extended` or `ExtendFailed`.
-    pub fn request_circuit(
+impl Forwarder {
+    pub fn send_create(
         &mut self,
-        link: LinkKey,
+        link_key: LinkKey,
         request: CreateRequest,
-        now: Instant,
+        links: &mut Links,
+        context: &mut Context,
     ) -> Option<ChannelKey> {
-        self.now = now;
-        let key = self.send_create(link, request);
-        if key.is_none() {
-            self.close_link(link, TeardownReason::LinkClosed);
-        }
-        self.finish_event();
-        key
-    }
-
-    fn send_create(&mut self, link_key: LinkKey, request: CreateRequest) -> Option<ChannelKey> {
-        let circuit_id = self.links.get_mut(link_key)?.allocate_circuit_id()?;
-        let role = Role::Requested(self.now + self.suspended_duration);
-        let key = self.insert_channel(link_key, circuit_id, role);
-        if self.links[link_key].has_request_backlog() {
-            self.report_refusal(key, RefusalReason::HandshakeBacklog);
+        let circuit_id = links.get_mut(link_key)?.allocate_circuit_id()?;
+        let role = Role::Requested(context.now + context.suspended_duration);
+        let key = self.insert_channel(link_key, circuit_id, role, links, context);
+        if links[link_key].has_request_backlog() {
+            self.report_refusal(key, RefusalReason::HandshakeBacklog, links, context);
             return Some(key);
         }
         self.channels[key].set_purpose(request.purpose);
-        self.links[link_key].record_admitted_channel();
+        links[link_key].record_admitted_channel();
         let channel = self.channels[key].name;
-        self.history.record_event(|| Event::Requested { channel });
-        self.send_control_frame(
+        context
+            .history
+            .record_event(|| Event::Requested { channel });
+        links.send_control_frame(
             link_key,
             &Frame::Create {
                 circuit_id,
                 request,
             },
+            context,
         );
         Some(key)
     }
 
-    pub(super) fn admit_circuit(&mut self, key: ChannelKey, permit: Permit) {
+    pub fn admit_circuit(&mut self, key: ChannelKey, permit: Permit, links: &mut Links) {
         if let Some(channel) = self.channels.get_mut(key) {
             channel.set_permit(permit);
-            self.links[channel.link].record_admitted_channel();
+            links[channel.link].record_admitted_channel();
         }
     }
 
-    pub(super) fn accept_circuit(&mut self, key: ChannelKey, reply: HandshakeReply, onion: Onion) {
+    pub fn accept_circuit(
+        &mut self,
+        key: ChannelKey,
+        reply: HandshakeReply,
+        onion: Onion,
+        links: &mut Links,
+        context: &mut Context,
+    ) {
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };
         channel.onion = onion;
         if let Some(multiplexer) = channel.get_multiplexer() {
-            multiplexer.record_handshake(self.now);
+            multiplexer.record_handshake(context.now);
         }
-        self.statistics.circuit_count += 1;
-        self.history.record_event(|| Event::Created {
+        context.statistics.circuit_count += 1;
+        context.history.record_event(|| Event::Created {
             channel: channel.name,
             direction: Direction::Sent,
         });
         let (link, circuit_id) = (channel.link, channel.get_circuit_id());
-        self.send_control_frame(link, &Frame::Created { circuit_id, reply });
+        links.send_control_frame(link, &Frame::Created { circuit_id, reply }, context);
     }
 
-    pub(super) fn refuse_circuit(&mut self, key: ChannelKey, reason: RefusalReason) {
+    pub fn refuse_circuit(
+        &mut self,
+        key: ChannelKey,
+        reason: RefusalReason,
+        links: &mut Links,
+        context: &mut Context,
+    ) {
         if let Some(channel) = self.channels.get(key) {
-            self.send_refusal(channel.link, channel.get_circuit_id(), reason);
-            self.tear_down_refused_channel(key);
+            self.send_refusal(
+                channel.link,
+                channel.get_circuit_id(),
+                reason,
+                links,
+                context,
+            );
+            self.tear_down_refused_channel(key, links, context);
         }
     }
 
     /// Returns false if the circuit was a standby for whose traffic the node has no room.
-    pub(super) fn admit_traffic(&mut self, key: ChannelKey, byte_count: usize) -> bool {
+    pub(super) fn admit_traffic(
+        &mut self,
+        key: ChannelKey,
+        byte_count: usize,
+        links: &mut Links,
+        context: &mut Context,
+    ) -> bool {
         let Err(reason) = self.channels[key].record_carried(byte_count) else {
             return true;
         };
-        self.count_refusal(reason);
-        self.tear_down_circuit(key, TeardownReason::ActivationRefused);
+        context.count_refusal(reason);
+        self.tear_down_circuit(key, TeardownReason::ActivationRefused, links, context);
         false
     }
 
-    pub(super) fn count_refusal(&mut self, reason: RefusalReason) {
-        count_reason(&mut self.statistics.refusal_counts, reason);
-    }
-
     /// Adds a layer to a client's circuit.
-    pub(super) fn add_hop(&mut self, key: ChannelKey, identity: Identity, keys: &HopKeys) {
+    pub fn add_hop(
+        &mut self,
+        key: ChannelKey,
+        identity: Identity,
+        keys: &HopKeys,
+        context: &mut Context,
+    ) {
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };
-        self.statistics.circuit_count += u64::from(channel.onion.is_empty());
+        context.statistics.circuit_count += u64::from(channel.onion.is_empty());
         channel.onion.add_hop(keys);
         let is_complete = channel.onion.get_last_position() >= Some(MIN_FAR_END_POSITION);
         let Some(multiplexer) = channel.get_multiplexer() else {
             return;
         };
-        multiplexer.add_hop(identity, is_complete, self.suspended_duration, self.now);
-        for cell in multiplexer.early_cells.take().into_iter().flatten() {
-            if let Err(error) = self.open_cells(key, &[&cell], Demand::Low) {
-                return self.reject_circuit_input(key, error);
-            }
-        }
+        multiplexer.add_hop(
+            identity,
+            is_complete,
+            context.suspended_duration,
+            context.now,
+        );
     }
 
-    pub(super) fn become_far_end(&mut self, key: ChannelKey, keys: &HopKeys) {
+    pub fn become_far_end(&mut self, key: ChannelKey, keys: &HopKeys, context: &mut Context) {
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };
@@ -146,17 +165,19 @@ impl Engine {
             multiplexer.streams.is_empty(),
             "a circuit with streams cannot change its side"
         );
-        *multiplexer = Multiplexer::new(false, self.now);
+        *multiplexer = Multiplexer::new(false, context.now);
         channel.onion.add_far_end_layer(keys);
     }
 
     /// The join continues on the worker of `inbound`. A later teardown takes
     /// the same command queue, so it cannot overtake the join.
-    pub(super) fn join_outbound_channel(
+    pub fn join_outbound_channel(
         &mut self,
         key: ChannelKey,
         inbound: Address,
         reply: HandshakeReply,
+        links: &mut Links,
+        context: &mut Context,
     ) {
         // Forwarding would omit these cells.
         if (self.get_multiplexer(key))
@@ -165,48 +186,58 @@ impl Engine {
             self.reject_circuit_input(
                 key,
                 ProtocolError::Unexpected("a cell before the handshake"),
+                links,
+                context,
             );
         }
         let outbound = self
-            .start_forwarding(key, inbound)
-            .map(|name| (self.to_address(key), name));
+            .start_forwarding(key, inbound, context)
+            .map(|name| (context.to_address(key), name));
         let command = WorkerCommand::Join {
             key: inbound.key,
             outbound,
             reply,
         };
-        self.send_command(inbound.worker, command);
+        context.send_command(inbound.worker, command);
     }
 
-    pub(super) fn join_inbound_channel(
+    pub fn join_inbound_channel(
         &mut self,
         key: ChannelKey,
         outbound: Option<(Address, ChannelName)>,
         reply: HandshakeReply,
+        links: &mut Links,
+        context: &mut Context,
     ) {
         let Some((outbound, next)) = outbound else {
-            return self.tear_down_circuit(key, TeardownReason::LinkClosed);
+            return self.tear_down_circuit(key, TeardownReason::LinkClosed, links, context);
         };
-        let Some(channel) = self.start_forwarding(key, outbound) else {
-            return self.tear_down_other_channel(outbound, TeardownReason::Neighbor, None);
+        let Some(channel) = self.start_forwarding(key, outbound, context) else {
+            return self.tear_down_other_channel(outbound, TeardownReason::Neighbor, None, context);
         };
-        self.history
+        context
+            .history
             .record_event(|| Event::Joined { channel, next });
-        if let Some(client) = self.scheduler.get_client(self.channels[key].flow) {
-            self.send_command(
+        if let Some(client) = context.scheduler.get_client(self.channels[key].flow) {
+            context.send_command(
                 outbound.worker,
                 WorkerCommand::AssignClient(outbound.key, client),
             );
         }
-        self.send_control_message(key, ControlMessage::Extended(reply));
+        self.send_control_message(key, ControlMessage::Extended(reply), context);
     }
 
-    pub(super) fn send_control_message(&mut self, key: ChannelKey, message: ControlMessage) {
+    pub fn send_control_message(
+        &mut self,
+        key: ChannelKey,
+        message: ControlMessage,
+        context: &mut Context,
+    ) {
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };
         if let Some(multiplexer) = channel.get_multiplexer() {
-            multiplexer.record_control_message(&message, self.now);
+            multiplexer.record_control_message(&message, context.now);
         }
         let message = Message::Control(message);
         let encode_cell = |size| {
@@ -216,25 +247,28 @@ impl Engine {
         };
         let cell = encode_cell(CellSize::Small).or_else(|| encode_cell(CellSize::Large));
         let cell = cell.expect("every control message fits a large cell");
-        let batch = CellBatch::new(&[&cell], false, self.now).expect("a cell has a valid length");
-        self.enqueue_cells(key, batch, Demand::Low);
+        let batch =
+            CellBatch::new(&[&cell], false, context.now).expect("a cell has a valid length");
+        self.enqueue_cells(key, batch, Demand::Low, context);
     }
 
-    pub(super) fn handle_create(
+    pub fn handle_create(
         &mut self,
         link_key: LinkKey,
         circuit_id: CircuitId,
         request: CreateRequest,
         is_excess: bool,
+        links: &mut Links,
+        context: &mut Context,
     ) -> Result<(), ProtocolError> {
-        self.links[link_key].accept_circuit_id(circuit_id)?;
-        let control_flow = self.links[link_key].control_flow;
+        links[link_key].accept_circuit_id(circuit_id)?;
+        let control_flow = links[link_key].control_flow;
         let is_guard =
             HopRole::for_relay(request.position, request.purpose) == Some(HopRole::Guard);
         let exceeds_share = is_guard
-            && self
+            && context
                 .scheduler
-                .exceeds_low_rate_share(control_flow, self.now);
+                .exceeds_low_rate_share(control_flow, context.now);
         let refusal = match request.purpose {
             _ if is_excess => Some(RefusalReason::HandshakeBacklog),
             CircuitPurpose::Unknown(_) => Some(RefusalReason::Unsupported),
@@ -243,20 +277,22 @@ impl Engine {
             _ => None,
         };
         if let Some(reason) = refusal {
-            self.send_refusal(link_key, circuit_id, reason);
+            self.send_refusal(link_key, circuit_id, reason, links, context);
             return Ok(());
         }
-        let role = Role::End(Box::new(Multiplexer::new(false, self.now)));
-        let key = self.insert_channel(link_key, circuit_id, role);
+        let role = Role::End(Box::new(Multiplexer::new(false, context.now)));
+        let key = self.insert_channel(link_key, circuit_id, role, links, context);
         self.channels[key].set_purpose(request.purpose);
         if is_guard {
             let flow = self.channels[key].flow;
-            self.scheduler
-                .assign_link_client(flow, control_flow, self.now);
-            self.egress
-                .mark_client_link(self.links[link_key].socket_index);
+            context
+                .scheduler
+                .assign_link_client(flow, control_flow, context.now);
+            context
+                .egress
+                .mark_client_link(links[link_key].socket_index);
         }
-        self.effects.push_back(Effect::CircuitRequested {
+        context.effects.push_back(Effect::CircuitRequested {
             link: link_key,
             key,
             request,
@@ -264,27 +300,30 @@ impl Engine {
         Ok(())
     }
 
-    pub(super) fn handle_created(
+    pub fn handle_created(
         &mut self,
         key: ChannelKey,
         reply: HandshakeReply,
+        context: &mut Context,
     ) -> Result<(), ProtocolError> {
-        let mut multiplexer = Box::new(Multiplexer::new(true, self.now));
+        let mut multiplexer = Box::new(Multiplexer::new(true, context.now));
         multiplexer.requested_at = self.check_requested(key)?;
         let channel = &mut self.channels[key];
         channel.role = Role::End(multiplexer);
-        self.history.record_event(|| Event::Created {
+        context.history.record_event(|| Event::Created {
             channel: channel.name,
             direction: Direction::Received,
         });
-        self.report_circuit(key, CircuitUpdate::Message(ControlMessage::Extended(reply)));
+        context.report_circuit(key, CircuitUpdate::Message(ControlMessage::Extended(reply)));
         Ok(())
     }
 
-    pub(super) fn handle_refused(
+    pub fn handle_refused(
         &mut self,
         key: ChannelKey,
         reason: RefusalReason,
+        links: &mut Links,
+        context: &mut Context,
     ) -> Result<(), ProtocolError> {
         self.check_requested(key)?;
         let channel = &self.channels[key];
@@ -293,16 +332,24 @@ impl Engine {
             channel.get_circuit_id(),
             Direction::Received,
             reason,
+            links,
+            context,
         );
-        self.report_refusal(key, reason);
+        self.report_refusal(key, reason, links, context);
         Ok(())
     }
 
     /// Ends a channel that this node has requested.
-    fn report_refusal(&mut self, key: ChannelKey, reason: RefusalReason) {
+    fn report_refusal(
+        &mut self,
+        key: ChannelKey,
+        reason: RefusalReason,
+        links: &mut Links,
+        context: &mut Context,
+    ) {
         let answer = ControlMessage::ExtendFailed(ExtendFailure::Refused(reason));
-        self.report_circuit(key, CircuitUpdate::Message(answer));
-        self.tear_down_refused_channel(key);
+        context.report_circuit(key, CircuitUpdate::Message(answer));
+        self.tear_down_refused_channel(key, links, context);
     }
 
     /// Returns the time of the channel's unanswered request.
@@ -318,12 +365,14 @@ impl Engine {
         link_key: LinkKey,
         circuit_id: CircuitId,
         role: Role,
+        links: &mut Links,
+        context: &mut Context,
     ) -> ChannelKey {
         let key = self.channels.peek_next_key();
-        let link = &mut self.links[link_key];
-        link.insert_channel(circuit_id, key, self.now);
+        let link = &mut links[link_key];
+        link.insert_channel(circuit_id, key, context.now);
         let name = link.derive_channel_name(circuit_id);
-        let flow = self.scheduler.add_flow(
+        let flow = context.scheduler.add_flow(
             link.socket_index,
             FlowClass::Circuit,
             FlowOwner::Channel(key),
@@ -334,26 +383,49 @@ impl Engine {
             name,
             flow,
             role,
-            self.now,
+            context.now,
         ))
     }
 
-    fn start_forwarding(&mut self, key: ChannelKey, other_channel: Address) -> Option<ChannelName> {
+    fn start_forwarding(
+        &mut self,
+        key: ChannelKey,
+        other_channel: Address,
+        context: &mut Context,
+    ) -> Option<ChannelName> {
         let channel = self.channels.get_mut(key)?;
         let name = channel.name;
         if let Role::End(multiplexer) =
             mem::replace(&mut channel.role, Role::Forwarding(other_channel))
         {
-            self.detach_all_streams(key, &multiplexer, None);
+            self.closed_ends.push_back(ClosedEnd {
+                key,
+                multiplexer,
+                permit: None,
+            });
         }
-        self.report_circuit(key, CircuitUpdate::Joined);
+        context.report_circuit(key, CircuitUpdate::Joined);
         Some(name)
     }
 
-    fn send_refusal(&mut self, link_key: LinkKey, circuit_id: CircuitId, reason: RefusalReason) {
-        self.count_refusal(reason);
-        self.record_refusal(link_key, circuit_id, Direction::Sent, reason);
-        self.send_control_frame(link_key, &Frame::Refused { circuit_id, reason });
+    fn send_refusal(
+        &mut self,
+        link_key: LinkKey,
+        circuit_id: CircuitId,
+        reason: RefusalReason,
+        links: &mut Links,
+        context: &mut Context,
+    ) {
+        context.count_refusal(reason);
+        self.record_refusal(
+            link_key,
+            circuit_id,
+            Direction::Sent,
+            reason,
+            links,
+            context,
+        );
+        links.send_control_frame(link_key, &Frame::Refused { circuit_id, reason }, context);
     }
 
     fn record_refusal(
@@ -362,13 +434,15 @@ impl Engine {
         circuit_id: CircuitId,
         direction: Direction,
         reason: RefusalReason,
+        links: &mut Links,
+        context: &mut Context,
     ) {
-        let link = &self.links[link_key];
-        self.history.record_event(|| Event::Refused {
+        let link = &links[link_key];
+        context.history.record_event(|| Event::Refused {
             channel: link.derive_channel_name(circuit_id),
             direction,
             reason,
-            link_min_rtt_us: self.egress.get_min_rtt(link.socket_index).as_micros() as u64,
+            link_min_rtt_us: context.egress.get_min_rtt(link.socket_index).as_micros() as u64,
         });
     }
 }

@@ -2,39 +2,76 @@
 
 use finchway_protocol::{
     ProtocolError,
-    cell::CellSize,
+    cell::{Cell, CellSize},
     frame::Demand,
     message::{CellContent, ControlMessage, MIN_FREE_LENGTH, Message, StreamId, StreamMessage},
     reason::ResetReason,
 };
 
-use super::Engine;
+use super::Sessions;
 use crate::{
-    circuit::{multiplexer::Multiplexer, send_queue::SHARE_UNIT},
+    circuit::send_queue::SHARE_UNIT,
+    command::IncomingOpen,
     effect::CircuitUpdate,
+    engine::{context::Context, forwarder::Forwarder},
     table::ChannelKey,
 };
 
-impl Engine {
-    pub(super) fn get_multiplexer(&mut self, key: ChannelKey) -> Option<&mut Multiplexer> {
-        self.channels.get_mut(key)?.get_multiplexer()
+impl Sessions {
+    /// Decrypts and dispatches the `cells` of a circuit that ends here.
+    pub fn open_cells(
+        &mut self,
+        key: ChannelKey,
+        cells: &[&[u8]],
+        demand: Demand,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) -> Result<(), ProtocolError> {
+        for cell in cells {
+            if forwarder.get(key).is_none() {
+                break;
+            }
+            if let Some(multiplexer) = forwarder.get_multiplexer(key)
+                && multiplexer.defer_early_cell(cell)?
+            {
+                continue;
+            }
+            let mut cell = Cell::copy_from(cell)?;
+            let payload = forwarder.open_cell(key, &mut cell)?;
+            self.handle_payload(key, payload, demand, forwarder, context)?;
+        }
+        self.update_monitor(key, forwarder, context);
+        Ok(())
     }
 
-    pub(super) fn handle_payload(
+    /// Opens the cells that have arrived while the client verified the latest hop's handshake.
+    pub fn open_early_cells(
+        &mut self,
+        key: ChannelKey,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) -> Result<(), ProtocolError> {
+        let cells = forwarder
+            .get_multiplexer(key)
+            .and_then(|end| end.early_cells.take());
+        (cells.into_iter().flatten())
+            .try_for_each(|cell| self.open_cells(key, &[&cell], Demand::Low, forwarder, context))
+    }
+
+    fn handle_payload(
         &mut self,
         key: ChannelKey,
         payload: &[u8],
         demand: Demand,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
     ) -> Result<(), ProtocolError> {
         let (mut remainder, mut content) = (payload, CellContent::default());
         let (mut message_count, mut share) = (0, (StreamId(0), 0));
         let mut control_length = 0;
         while let Some(message) = Message::decode(&mut remainder)? {
             if let Some(extension) = message.get_extension() {
-                self.channels[key]
-                    .onion
-                    .get_extensions()
-                    .require(extension)?;
+                forwarder[key].onion.get_extensions().require(extension)?;
             }
             match message {
                 Message::Stream(id, StreamMessage::Data(data)) => {
@@ -42,7 +79,7 @@ impl Engine {
                     share = (id, usize::from(share.0 == id) * share.1 + data.len());
                     let has_more = remainder.len() <= MIN_FREE_LENGTH
                         || (demand != Demand::Low && share.1.is_multiple_of(SHARE_UNIT));
-                    self.record_cell_boundary(key, id, has_more);
+                    self.record_cell_boundary(key, id, has_more, forwarder, context);
                 }
                 // Each one costs an effect and an allocation.
                 Message::Control(_) if message_count > 0 => {
@@ -55,11 +92,10 @@ impl Engine {
             }
             message_count += 1;
             content.record_message(&message);
-            self.handle_message(key, message, content, demand)?;
+            self.handle_message(key, message, content, demand, forwarder, context)?;
         }
-        let channel = &mut self.channels[key];
-        let small_length = channel.onion.get_payload_size(CellSize::Small);
-        let Some(multiplexer) = channel.get_multiplexer() else {
+        let small_length = forwarder[key].onion.get_payload_size(CellSize::Small);
+        let Some(multiplexer) = forwarder.get_multiplexer(key) else {
             return Ok(());
         };
         if multiplexer.is_client() {
@@ -73,28 +109,35 @@ impl Engine {
             }
             multiplexer.input_filter.check_cell(
                 content,
-                self.now + self.suspended_duration - multiplexer.requested_at,
+                context.now + context.suspended_duration - multiplexer.requested_at,
             )?;
         }
         multiplexer
             .monitor
-            .record_cell(content, demand != Demand::Low, self.now);
-        multiplexer.measure_queue(content.has_data() && demand != Demand::Low, self.now);
+            .record_cell(content, demand != Demand::Low, context.now);
+        multiplexer.measure_queue(content.has_data() && demand != Demand::Low, context.now);
         if let Some(standby) = multiplexer
             .monitor
-            .take_used_standby(content.needs_receipt, self.now)
+            .take_used_standby(content.needs_receipt, context.now)
         {
-            self.set_standby(key, standby);
+            self.set_standby(key, standby, forwarder, context);
         }
         Ok(())
     }
 
-    fn record_cell_boundary(&mut self, key: ChannelKey, id: StreamId, has_filled_cell: bool) {
-        if let Some(multiplexer) = self.get_multiplexer(key)
+    fn record_cell_boundary(
+        &mut self,
+        key: ChannelKey,
+        id: StreamId,
+        has_filled_cell: bool,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
+        if let Some(multiplexer) = forwarder.get_multiplexer(key)
             && let Some(&stream) = multiplexer.streams.get(&id)
         {
             let traffic = &mut self.streams[stream].traffic;
-            traffic.record_cell_boundary(has_filled_cell, self.now);
+            traffic.record_cell_boundary(has_filled_cell, context.now);
         }
     }
 
@@ -104,9 +147,11 @@ impl Engine {
         message: Message<'_>,
         content: CellContent,
         demand: Demand,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
     ) -> Result<(), ProtocolError> {
-        let now = self.now;
-        let Some(multiplexer) = self.get_multiplexer(key) else {
+        let now = context.now;
+        let Some(multiplexer) = forwarder.get_multiplexer(key) else {
             return Ok(());
         };
         let is_client = multiplexer.is_client();
@@ -120,33 +165,55 @@ impl Engine {
                 } else if let ControlMessage::Extend { .. } = message {
                     multiplexer.monitor.record_extend_request();
                 }
-                self.report_circuit(key, CircuitUpdate::Message(message));
+                context.report_circuit(key, CircuitUpdate::Message(message));
             }
             Message::Stream(_, StreamMessage::Data([])) => {
                 return Err(ProtocolError::Unexpected("empty data"));
             }
             Message::Stream(id, StreamMessage::Open(request)) if !is_client => {
-                self.handle_open(key, id, request, None)?;
+                self.handle_open(
+                    key,
+                    IncomingOpen {
+                        id,
+                        request,
+                        previous_id: None,
+                    },
+                    forwarder,
+                    context,
+                )?;
             }
             Message::Stream(id, StreamMessage::Reopen(request, previous_id)) if !is_client => {
-                self.handle_open(key, id, request, Some(previous_id))?;
+                self.handle_open(
+                    key,
+                    IncomingOpen {
+                        id,
+                        request,
+                        previous_id: Some(previous_id),
+                    },
+                    forwarder,
+                    context,
+                )?;
             }
             Message::Stream(id, message) => {
                 if let Some(&stream) = multiplexer.streams.get(&id) {
-                    self.handle_stream_message(stream, message, demand)?;
+                    self.handle_stream_message(stream, message, demand, forwarder, context)?;
                 } else if let Some(input) = multiplexer.get_early_input(id) {
                     input.push_message(&message)?;
                 } else if is_client {
-                    self.absorb_message(key, id, &message, demand)?;
+                    self.absorb_message(key, id, &message, demand, forwarder, context)?;
                 }
             }
             Message::Probe => multiplexer.monitor.prober.handle_probe(content, now),
             Message::Receipt {
                 probe_count,
                 delay_micros,
-            } => self.handle_receipt(key, probe_count, delay_micros)?,
-            Message::Protect(token) if !is_client => self.handle_protect(key, token),
-            Message::MoveRequest(request) if is_client => self.handle_move_request(key, request),
+            } => self.handle_receipt(key, probe_count, delay_micros, forwarder, context)?,
+            Message::Protect(token) if !is_client => {
+                self.handle_protect(key, token, forwarder, context)
+            }
+            Message::MoveRequest(request) if is_client => {
+                self.handle_move_request(key, request, forwarder, context)
+            }
             _ => {
                 return Err(ProtocolError::Unexpected(
                     "a message in the wrong direction",
@@ -163,8 +230,10 @@ impl Engine {
         id: StreamId,
         message: &StreamMessage<'_>,
         demand: Demand,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
     ) -> Result<(), ProtocolError> {
-        let Some(multiplexer) = self.channels[key].get_multiplexer() else {
+        let Some(multiplexer) = forwarder.get_multiplexer(key) else {
             return Ok(());
         };
         let data_length = match message {
@@ -185,22 +254,29 @@ impl Engine {
             if !has_left_bulk && stream.takes_earlier_data(key, offset.saturating_add(data_length))
             {
                 let byte_count = stream.receiver.handle_message(offset, message)?;
-                self.record_stream_input(stream_key, byte_count, demand);
+                self.record_stream_input(stream_key, byte_count, demand, context);
                 return Ok(());
             }
             multiplexer.remove_departed_stream(stream_key);
             is_stale = true;
         }
         if is_stale && multiplexer.streams.is_empty() {
-            multiplexer.monitor.prober.record_stale_input(self.now);
+            multiplexer.monitor.prober.record_stale_input(context.now);
         }
         Ok(())
     }
 
-    pub(super) fn send_reset(&mut self, key: ChannelKey, id: StreamId, reason: ResetReason) {
-        if let Some(multiplexer) = self.get_multiplexer(key) {
+    pub fn send_reset(
+        &mut self,
+        key: ChannelKey,
+        id: StreamId,
+        reason: ResetReason,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
+        if let Some(multiplexer) = forwarder.get_multiplexer(key) {
             multiplexer.queue_reset(id, reason);
-            self.schedule_channel(key);
+            self.schedule_messages(key, forwarder, context);
         }
     }
 }

@@ -3,33 +3,38 @@
 
 use finchway_protocol::frame::Frame;
 
-use super::Engine;
-use crate::{circuit::channel::Role, command::WorkerCommand, table::ChannelKey};
+use super::Forwarder;
+use crate::{
+    circuit::channel::Role,
+    command::WorkerCommand,
+    engine::{context::Context, links::Links},
+    table::ChannelKey,
+};
 
-impl Engine {
+impl Forwarder {
     /// Demotes this channel and the circuit's other one, and tells the next hop.
-    pub(super) fn demote_circuit(&mut self, key: ChannelKey) {
+    pub fn demote_circuit(&mut self, key: ChannelKey, links: &mut Links, context: &mut Context) {
         let Some(channel) = self.channels.get(key) else {
             return;
         };
         // This also ends the exchange of commands between the two channels.
-        if !self.scheduler.demote_flow(channel.flow, self.now) {
+        if !context.scheduler.demote_flow(channel.flow, context.now) {
             return;
         }
         let (link, circuit_id, is_inbound) =
             (channel.link, channel.get_circuit_id(), channel.is_inbound);
         if let Role::Forwarding(other) = channel.role {
-            self.send_command(other.worker, WorkerCommand::Demote(other.key));
+            context.send_command(other.worker, WorkerCommand::Demote(other.key));
         }
         if !is_inbound {
-            self.send_control_frame(link, &Frame::Demote { circuit_id });
+            links.send_control_frame(link, &Frame::Demote { circuit_id }, context);
         }
     }
 
     /// The frame counts only on its way from the guard.
-    pub(super) fn handle_demotion(&mut self, key: ChannelKey) {
+    pub fn handle_demotion(&mut self, key: ChannelKey, links: &mut Links, context: &mut Context) {
         if self.channels[key].is_inbound {
-            self.demote_circuit(key);
+            self.demote_circuit(key, links, context);
         }
     }
 }

@@ -4,22 +4,29 @@
 
 use finchway_protocol::frame::Demand;
 
-use super::Engine;
+use super::Sessions;
 use crate::{
     effect::Effect,
+    engine::{context::Context, forwarder::Forwarder},
     stream::{client_end::StreamEvent, state::Side},
     table::{ChannelKey, StreamKey},
 };
 
-impl Engine {
+impl Sessions {
     /// Requests the receipt on each attachment, and returns whether it has arrived. The application
     /// does not wait for it.
-    pub(super) fn poll_final_receipt(&mut self, key: StreamKey) -> bool {
+    pub(super) fn poll_final_receipt(
+        &mut self,
+        key: StreamKey,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) -> bool {
         let stream = &mut *self.streams[key];
-        if stream.record_final_acknowledgement(self.now)
+        if stream.record_final_acknowledgement(context.now)
             && let Side::Client(client) = &stream.side
         {
-            self.effects
+            context
+                .effects
                 .push_back(Effect::Stream(client.create_update(StreamEvent::Finished)));
         }
         if !stream.needs_final_receipt() {
@@ -28,7 +35,7 @@ impl Engine {
         if stream.is_acknowledged()
             && let Some(attachment) = &mut stream.attachment
             && let channel = attachment.channel
-            && let Some(multiplexer) = self.channels[channel].get_multiplexer()
+            && let Some(multiplexer) = forwarder.get_multiplexer(channel)
         {
             let prober = &mut multiplexer.monitor.prober;
             match attachment.confirmation_probe {
@@ -37,23 +44,29 @@ impl Engine {
                 None => {
                     let number = *attachment.confirmation_probe.insert(prober.require_probe());
                     multiplexer.finished_streams.push_back((number, key));
-                    self.schedule_channel(channel);
+                    self.schedule_messages(channel, forwarder, context);
                 }
             }
         }
         if self.streams[key].receiver.is_end_delivered() {
-            self.release_application(key);
+            self.release_application(key, context);
         }
         false
     }
 
-    pub(super) fn update_finished_streams(&mut self, channel: ChannelKey, probe_count: u64) {
-        while let Some(multiplexer) = self.get_multiplexer(channel)
+    pub(super) fn update_finished_streams(
+        &mut self,
+        channel: ChannelKey,
+        probe_count: u64,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
+        while let Some(multiplexer) = forwarder.get_multiplexer(channel)
             && let Some((_, key)) =
                 (multiplexer.finished_streams).pop_front_if(|(number, _)| *number <= probe_count)
         {
             if self.streams.get(key).is_some() {
-                self.record_stream_input(key, 0, Demand::Low);
+                self.record_stream_input(key, 0, Demand::Low, context);
             }
         }
     }

@@ -2,16 +2,20 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_protocol::{cell::CellSize, frame::Demand, message::PayloadWriter};
-use finchway_scheduler::priority::Source;
+use finchway_protocol::{ProtocolError, cell::CellSize, frame::Demand, message::PayloadWriter};
+use finchway_scheduler::priority::{Backlog, Source};
 
-use super::Engine;
+use super::Sessions;
 use crate::{
     circuit::{
         channel::{Channel, Role},
         send_queue::{SHARE_UNIT, SendQueue},
     },
     effect::Effect,
+    engine::{
+        context::Context,
+        forwarder::{Forwarder, Turn},
+    },
     stream::{
         state::{Side, StreamState},
         traffic::BURST_BYTES,
@@ -33,103 +37,127 @@ const MAX_CIRCUIT_OVERHEAD_BYTES: usize = 64;
 
 const SMALL_CELLS_PER_LARGE_CELL: usize = CellSize::Large.to_bytes() / CellSize::Small.to_bytes();
 
-impl Engine {
+impl Sessions {
     /// Adds a stream that has become ready to the send queue of `channel`.
-    pub(super) fn enqueue_stream(&mut self, key: StreamKey, channel: ChannelKey) {
-        let now = self.now;
+    pub(super) fn enqueue_stream(
+        &mut self,
+        key: StreamKey,
+        channel: ChannelKey,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
+        let now = context.now;
         let recent_bytes = self.streams[key].traffic.compute_recent_bytes(now);
-        let is_bulk = self.scheduler.is_bulk(self.channels[channel].flow, now);
-        if let Some(multiplexer) = self.get_multiplexer(channel) {
+        let is_bulk = context.scheduler.is_bulk(forwarder[channel].flow, now);
+        if let Some(multiplexer) = forwarder.get_multiplexer(channel) {
             multiplexer.send_queue.insert_stream(key, recent_bytes, now);
             multiplexer.monitor.prober.expect_write(now);
             if is_bulk {
                 multiplexer.monitor.prober.expect_bulk(now);
             }
-            self.update_monitor(channel);
+            self.update_monitor(channel, forwarder, context);
         }
     }
 
     /// Reports the data that the stream brings to `channel`. A long transfer stays one, so that it
     /// does not compete with the backlog of the interactive streams that resume with it.
-    pub(super) fn record_initial_backlog(&mut self, key: StreamKey, channel: ChannelKey) {
+    pub(super) fn record_initial_backlog(
+        &mut self,
+        key: StreamKey,
+        channel: ChannelKey,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
         let stream = &self.streams[key];
         let source = match stream.traffic.get_demand() {
             Demand::Low => Source::Local,
             demand => Source::Declared(demand),
         };
-        let (flow, byte_count) = (
-            self.channels[channel].flow,
-            stream.sender.get_unsent_bytes(),
-        );
-        self.scheduler
-            .record_arrival(flow, byte_count, source, self.now);
+        let (flow, byte_count) = (forwarder[channel].flow, stream.sender.get_unsent_bytes());
+        context
+            .scheduler
+            .record_arrival(flow, byte_count, source, context.now);
     }
 
     /// Tells the client if one of its streams would be better off on another circuit.
-    pub(super) fn report_stream_class(&mut self, key: StreamKey) {
+    pub(super) fn report_stream_class(
+        &mut self,
+        key: StreamKey,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
         let stream = &mut *self.streams[key];
         if let (Side::Client(client), Some(attachment)) = (&stream.side, &stream.attachment)
-            && let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer()
+            && let Some(multiplexer) = forwarder.get_multiplexer(attachment.channel)
             && let Some(event) = stream
                 .traffic
-                .poll_event(multiplexer.streams.len() > 1, self.now)
+                .poll_event(multiplexer.streams.len() > 1, context.now)
         {
-            self.effects
+            context
+                .effects
                 .push_back(Effect::Stream(client.create_update(event)));
         }
     }
 
     /// Fills the zeroed `cell` of `size` from the circuit's streams. Returns `None` if they had
     /// nothing to send.
-    pub(super) fn fill_stream_cell(
+    fn fill_stream_cell(
         &mut self,
         key: ChannelKey,
         cell: &mut [u8],
         size: CellSize,
         quantum: usize,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
     ) -> Option<()> {
-        let channel = &mut self.channels[key];
+        let channel = &forwarder[key];
         let mut writer = PayloadWriter::new(&mut cell[..channel.onion.get_payload_size(size)]);
-        let demand = self.scheduler.get_demand(channel.flow, self.now);
-        let multiplexer = channel.get_multiplexer()?;
+        let demand = context.scheduler.get_demand(channel.flow, context.now);
+        let multiplexer = forwarder.get_multiplexer(key)?;
         let is_client = multiplexer.is_client();
-        multiplexer.last_used_at = self.now;
-        multiplexer.start_cell(&mut writer, self.now);
+        multiplexer.last_used_at = context.now;
+        multiplexer.start_cell(&mut writer, context.now);
         let first_stream = multiplexer.send_queue.iter().next();
-        let data_limit = (multiplexer.send_queue).compute_data_limit(size, self.now);
+        let data_limit = (multiplexer.send_queue).compute_data_limit(size, context.now);
         // A stream that gains a message by its write, such as its reset, is queued again. Its second
         // turn must not displace a stream whose data the cell's size was selected for.
         let mut remaining_attempts = multiplexer.send_queue.iter().len();
         let mut prefers_overdue = false;
         while remaining_attempts > 0
             && !writer.is_full()
-            && let Some(stream) = self.pop_next_stream(key, prefers_overdue)
+            && let Some(stream) = self.pop_next_stream(key, prefers_overdue, forwarder, context)
         {
             // Only a client's floor counts streams. Every second turn bounds the circuit's time there.
             prefers_overdue = is_client && !prefers_overdue;
             let previous_length = writer.get_length();
             writer.set_data_limit(data_limit);
-            self.write_stream_messages(stream, &mut writer, demand);
+            self.write_stream_messages(stream, &mut writer, demand, forwarder, context);
             remaining_attempts -= usize::from(writer.get_length() == previous_length);
         }
-        let (now, queue) = (self.now, &mut self.get_multiplexer(key)?.send_queue);
+        let (now, queue) = (context.now, &mut forwarder.get_multiplexer(key)?.send_queue);
         queue.extend_turn(first_stream, size, quantum);
         queue.record_cell(size, now);
         if !writer.is_full() && writer.get_content().has_data() {
             queue.record_partial_cell(now);
         }
-        self.finish_cell(key, &mut writer, demand != Demand::Low);
+        self.finish_cell(key, &mut writer, demand != Demand::Low, forwarder, context);
         (writer.get_length() > 0).then_some(())
     }
 
-    fn pop_next_stream(&mut self, key: ChannelKey, prefers_overdue: bool) -> Option<StreamKey> {
-        let (now, queue) = (self.now, &mut self.get_multiplexer(key)?.send_queue);
+    fn pop_next_stream(
+        &mut self,
+        key: ChannelKey,
+        prefers_overdue: bool,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) -> Option<StreamKey> {
+        let (now, queue) = (context.now, &mut forwarder.get_multiplexer(key)?.send_queue);
         let overdue_stream = prefers_overdue.then(|| queue.pop_overdue_stream(now));
         overdue_stream.flatten().or_else(|| queue.pop_stream())
     }
 
     /// A large cell is chosen only if the same data would take as many bytes in small ones.
-    pub(super) fn select_cell_size(&self, channel: &Channel, quantum: usize) -> CellSize {
+    fn select_cell_size(&self, channel: &Channel, quantum: usize, context: &Context) -> CellSize {
         let Role::End(multiplexer) = &channel.role else {
             return CellSize::Small;
         };
@@ -137,7 +165,7 @@ impl Engine {
         let small_payload_size = channel.onion.get_payload_size(CellSize::Small);
         // Only the first grant shows whether a later hop is crowded, and it cannot split the cells.
         let is_path_fast = multiplexer.last_credit_wait.map_or_else(
-            || !self.scheduler.is_bulk(channel.flow, self.now),
+            || !context.scheduler.is_bulk(channel.flow, context.now),
             |wait| wait <= MAX_LARGE_CELL_CREDIT_WAIT,
         );
         let is_crowded =
@@ -146,6 +174,7 @@ impl Engine {
             queue,
             channel.onion.get_payload_size(CellSize::Large),
             (SMALL_CELLS_PER_LARGE_CELL - 1) * small_payload_size,
+            context,
         ) && !multiplexer.has_resets()
             && (is_crowded || (quantum >= MIN_LARGE_CELL_QUANTUM && is_path_fast));
         if is_large {
@@ -159,7 +188,7 @@ impl Engine {
     ///
     /// A peer's answer takes longer than the link's round trip, so no request waits for its own.
     /// A timer would round a LAN's round trip up, so there the cell leaves at once.
-    pub(super) fn compute_coalescing_deadline(&self, channel: &Channel) -> Option<Instant> {
+    fn compute_coalescing_deadline(&self, channel: &Channel, context: &Context) -> Option<Instant> {
         let Role::End(multiplexer) = &channel.role else {
             return None;
         };
@@ -169,19 +198,25 @@ impl Engine {
         {
             return None;
         }
-        let permitted_at = queue.find_partial_cell_time(self.now)?;
-        let round_trip = Some(self.egress.get_min_rtt(channel.socket_index))
+        let permitted_at = queue.find_partial_cell_time(context.now)?;
+        let round_trip = Some(context.egress.get_min_rtt(channel.socket_index))
             .filter(|&time| time >= TIMER_RESOLUTION)?;
         let deadline = permitted_at.min(multiplexer.last_used_at + round_trip);
-        (deadline > self.now).then_some(deadline)
+        (deadline > context.now).then_some(deadline)
     }
 
     /// Returns whether the next turns surely put over `byte_count` bytes of data into `payload_size`.
-    fn fills_large_cell(&self, queue: &SendQueue, payload_size: usize, byte_count: usize) -> bool {
+    fn fills_large_cell(
+        &self,
+        queue: &SendQueue,
+        payload_size: usize,
+        byte_count: usize,
+        context: &Context,
+    ) -> bool {
         let data_limit = match queue.iter().len() {
             // These few streams leave room for as many further turns as they need.
             ..=SMALL_CELLS_PER_LARGE_CELL => usize::MAX,
-            _ => queue.compute_data_limit(CellSize::Large, self.now),
+            _ => queue.compute_data_limit(CellSize::Large, context.now),
         };
         let (mut data_bytes, mut overhead_bytes) = (0, MAX_CIRCUIT_OVERHEAD_BYTES);
         for stream in queue.iter().map(|key| &self.streams[key]) {
@@ -215,11 +250,13 @@ impl Engine {
         key: StreamKey,
         writer: &mut PayloadWriter<'_>,
         demand: Demand,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
     ) {
         let stream = &mut *self.streams[key];
         let previous_unsent_bytes = stream.sender.get_unsent_bytes();
         let previous_offset = stream.sender.get_next_offset();
-        stream.write_messages(writer, self.now);
+        stream.write_messages(writer, context.now);
         let unsent_bytes = stream.sender.get_unsent_bytes();
         // The first flight of a move is low-rate, and must not make a transfer look new.
         if let byte_count @ 1.. = previous_unsent_bytes - unsent_bytes
@@ -227,7 +264,7 @@ impl Engine {
         {
             stream
                 .traffic
-                .record_sent(byte_count, unsent_bytes, demand, self.now);
+                .record_sent(byte_count, unsent_bytes, demand, context.now);
             if matches!(stream.side, Side::Client(_)) {
                 stream.traffic.record_upload_backlog(unsent_bytes);
             }
@@ -236,19 +273,70 @@ impl Engine {
             if let (Some(connection), Some(attachment)) = (&stream.connection, &stream.attachment)
                 && connection.input.get_pending_bytes() > BURST_BYTES
             {
-                self.scheduler
-                    .record_hidden_backlog(self.channels[attachment.channel].flow, self.now);
+                context
+                    .scheduler
+                    .record_hidden_backlog(forwarder[attachment.channel].flow, context.now);
             }
         }
         if let Side::Client(client) = &mut stream.side
             && stream.sender.get_next_offset() > previous_offset
         {
-            let update = client.record_sent(self.now, self.suspended_duration);
-            self.effects.extend(update.map(Effect::Stream));
-            self.mark_sent_data(key);
+            let update = client.record_sent(context.now, context.suspended_duration);
+            context.effects.extend(update.map(Effect::Stream));
+            self.mark_sent_data(key, forwarder);
         }
-        self.mark_confirmation(key);
-        self.update_stream(key);
+        self.mark_confirmation(key, forwarder);
+        self.update_stream(key, forwarder, context);
+    }
+
+    /// Tells the scheduler if the circuit's end has messages, and the credit for a cell.
+    pub fn schedule_messages(
+        &mut self,
+        key: ChannelKey,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
+        let channel = &forwarder[key];
+        if channel.get_backlog() == Backlog::Ready {
+            match self.compute_coalescing_deadline(channel, context) {
+                Some(deadline) => context.scheduler.defer_flow(channel.flow, deadline),
+                None => context.scheduler.mark_ready(channel.flow, context.now),
+            }
+        }
+    }
+
+    /// Fills the rest of `turn` with the messages of the circuit's end, if it ends here.
+    pub fn write_stream_cells(
+        &mut self,
+        turn: &mut Turn,
+        output: &mut [u8],
+        quantum: usize,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) -> Result<(), ProtocolError> {
+        let (key, mut result) = (turn.key, Ok(()));
+        self.served_channel = Some(key);
+        while result.is_ok() && turn.has_room(&forwarder[key]) {
+            let size = self.select_cell_size(&forwarder[key], quantum, context);
+            let range = turn.encode_cell_header(&forwarder[key], size.to_bytes(), output);
+            output[range.clone()].fill(0);
+            if self
+                .fill_stream_cell(
+                    key,
+                    &mut output[range.clone()],
+                    size,
+                    quantum,
+                    forwarder,
+                    context,
+                )
+                .is_some()
+            {
+                result = forwarder.seal_own_cell(turn, output, range, context);
+            }
+        }
+        self.served_channel = None;
+        self.update_monitor(key, forwarder, context);
+        result
     }
 }
 

@@ -1,0 +1,142 @@
+//! Moves cells from a link into the queue of the circuit's other channel.
+
+use std::time::Duration;
+
+use finchway_protocol::{
+    ProtocolError,
+    frame::{Demand, Frame},
+    reason::TeardownReason,
+};
+use finchway_scheduler::priority::{Backlog, Source};
+
+use super::Forwarder;
+use crate::{
+    circuit::{cell_queue::CellBatch, channel::Role},
+    command::WorkerCommand,
+    engine::{context::Context, links::Links},
+    history::Direction,
+    table::{Address, ChannelKey},
+};
+
+impl Forwarder {
+    pub fn enqueue_cells(
+        &mut self,
+        key: ChannelKey,
+        batch: CellBatch,
+        demand: Demand,
+        context: &mut Context,
+    ) {
+        self.channels.prefetch_entry(key);
+        let Some(channel) = self.channels.get_mut(key) else {
+            return;
+        };
+        context.scheduler.record_arrival(
+            channel.flow,
+            batch.get_byte_count(),
+            Source::Declared(demand),
+            context.now,
+        );
+        channel.queue.push_batch(batch);
+        channel.update_charge(&mut context.memory, context.now);
+        self.schedule_cells(key, context);
+    }
+
+    /// Tells the scheduler if the channel has a queued cell, and the credit for it.
+    pub(super) fn schedule_cells(&mut self, key: ChannelKey, context: &mut Context) {
+        let channel = &self.channels[key];
+        if channel.queue.peek_cell().is_some() && channel.get_backlog() == Backlog::Ready {
+            context.scheduler.mark_ready(channel.flow, context.now);
+        }
+    }
+
+    /// Returns the credit and memory of an idle channel, and closes one that nobody uses.
+    pub fn maintain_channel(&mut self, key: ChannelKey, links: &mut Links, context: &mut Context) {
+        self.send_due_stall_notice(key, links, context);
+        let Some(channel) = self.channels.get_mut(key) else {
+            return;
+        };
+        channel.onion.release_unused_ciphers();
+        let has_backlog = channel.get_backlog() != Backlog::Empty;
+        if channel
+            .get_multiplexer()
+            .is_some_and(|end| end.poll_abandonment(has_backlog, context.now))
+        {
+            return self.tear_down_circuit(key, TeardownReason::Finished, links, context);
+        }
+        if has_backlog {
+            return channel.update_charge(&mut context.memory, context.now);
+        }
+        channel.queue.release_capacity();
+        channel.update_charge(&mut context.memory, context.now);
+        if let Some(byte_count) = channel.take_idle_credit(context.now) {
+            let (link, circuit_id) = (channel.link, channel.get_circuit_id());
+            links.send_control_frame(
+                link,
+                &Frame::ReturnCredit {
+                    circuit_id,
+                    byte_count,
+                },
+                context,
+            );
+        }
+    }
+
+    /// Forwards `cells`, or returns true if the circuit ends here and the caller must open them.
+    pub fn handle_cells(
+        &mut self,
+        key: ChannelKey,
+        cells: &[&[u8]],
+        demand: Demand,
+        links: &mut Links,
+        context: &mut Context,
+    ) -> Result<bool, ProtocolError> {
+        let channel = &mut self.channels[key];
+        let byte_count = cells.iter().map(|cell| cell.len()).sum();
+        channel.window.record_received(byte_count)?;
+        context.ingress.record_cells(
+            channel.socket_index,
+            &mut channel.transfer,
+            byte_count,
+            demand,
+            context.now,
+        );
+        for cell in cells {
+            context.history.record_cell(
+                channel.name,
+                Direction::Received,
+                &mut channel.digests,
+                cell,
+            );
+        }
+        if !self.admit_traffic(key, byte_count, links, context) {
+            return Ok(false);
+        }
+        let channel = &mut self.channels[key];
+        let Role::Forwarding(Address { worker, key }) = channel.role else {
+            if demand != Demand::Low && channel.get_multiplexer().is_some_and(|end| end.is_client())
+            {
+                context.egress.record_download(byte_count, context.now);
+            }
+            // Stream windows are backed by memory, so the end of a circuit always drains it.
+            let next_wait = (demand != Demand::Low).then_some(Duration::ZERO);
+            self.record_drained(key, byte_count, next_wait, links, context);
+            return Ok(true);
+        };
+        let mut batch = CellBatch::new(cells, true, context.now)?;
+        if channel.is_inbound {
+            for cell in batch.iter_mut() {
+                channel.onion.open_cell(cell)?;
+            }
+        }
+        context.send_command(worker, WorkerCommand::Forward { key, batch, demand });
+        Ok(false)
+    }
+
+    pub fn open_cell<'a>(
+        &mut self,
+        key: ChannelKey,
+        cell: &'a mut [u8],
+    ) -> Result<&'a [u8], ProtocolError> {
+        self.channels[key].onion.open_cell(cell)
+    }
+}
