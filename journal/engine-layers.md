@@ -30,7 +30,7 @@ could be rerun in seconds, so other changes to the old files did not have to wai
 | Each layer owns the one below | Not built: `self.forwarder.links.context.now`, and no disjoint borrows |
 | Traits for the upward calls | Not built: it keeps the cycles, and hides them |
 | A queue of events for every call between layers | Not built: it adds a copy to each cell, and makes the order of effects hard to see |
-| Lower layers as parameters | Chosen. The compiler enforces the direction. The cost is length: the engine's files grew by about a quarter, nearly all of it signatures |
+| Lower layers as parameters | Chosen. The compiler enforces the direction. The cost is length: the engine's files grew by about a third, mostly in signatures and imports |
 
 `Sessions` first needed `Links` as well, only to tear a circuit down for an invalid open, and five functions then had eight or nine parameters.
 It now returns the error, or sends it as a command if the stream came from another worker.
