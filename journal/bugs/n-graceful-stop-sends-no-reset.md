@@ -16,6 +16,9 @@ A request that has sent nothing goes to another exit as before.
 
 **Figures.** With the same script and hops of 25 ms, all five applications had their resets 0.9 s before the process ended, at an exit and at an endpoint (one run each).
 
-**Tests.** `exit_that_stops_gracefully_resets_its_streams_although_its_address_falls_silent`, its twin for endpoints, and `only_the_far_ends_own_report_of_a_stop_resets_a_stream`.
+**The other half.** We first left the servers' resets to the end of the process, as before. An independent model's test removed the address at that very moment, and 98 of 102 servers' connections stayed open.
+The far end now resets them with the first teardown, which also leaves time for the [check of a lost reset](f42-reset-dropped-by-cut.md).
+
+**Tests.** `an_exit_resets_its_servers_before_its_process_ends`, `exit_that_stops_gracefully_resets_its_streams_although_its_address_falls_silent`, its twin for endpoints, and `only_the_far_ends_own_report_of_a_stop_resets_a_stream`.
 
 **Cost.** A stop that hits its timeout takes 1 s longer. A client without any circuit at that moment still has only the evidence of a kill.

@@ -103,6 +103,10 @@ impl Shared {
         Some(self.streams.lock().locate_stream(token).ok()?.worker)
     }
 
+    pub fn list_open_streams(&self) -> Vec<StreamToken> {
+        self.streams.lock().list_open_tokens()
+    }
+
     /// Valid only at a client, which does not remember closed streams.
     pub fn has_streams(&self) -> bool {
         !self.streams.lock().is_empty()

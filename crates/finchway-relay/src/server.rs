@@ -260,8 +260,11 @@ impl Server {
 
     /// A client cannot infer the stop if this node's address falls silent with its process.
     async fn report_stop(&self) {
+        if !self.has_streams() {
+            return;
+        }
         let deadline = Instant::now() + STOP_REPORT_DURATION;
-        while self.has_streams() && Instant::now() < deadline {
+        while Instant::now() < deadline {
             // Repeated for the circuits on which clients try to resume in the meantime.
             self.data_path.report_stop();
             sleep(DRAIN_POLL_INTERVAL).await;

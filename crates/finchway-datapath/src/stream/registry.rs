@@ -153,6 +153,11 @@ impl StreamRegistry {
         }
     }
 
+    pub fn list_open_tokens(&self) -> Vec<StreamToken> {
+        let open_entries = self.entries.iter().filter(|(_, entry)| entry.is_ok());
+        open_entries.map(|(token, _)| *token).collect()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

@@ -1,6 +1,6 @@
 //! Start, reload, restart, shutdown and the monthly quota.
 
-use std::{fs, time::Duration};
+use std::{fs, io::ErrorKind, time::Duration};
 
 use finchway_directory::RelayRecord;
 use finchway_protocol::{
@@ -10,9 +10,10 @@ use finchway_protocol::{
 use finchway_relay::Relay;
 use finchway_transport::StreamEvent;
 use prometheus_client::registry::Registry;
+use tokio::{io::AsyncReadExt, net::TcpListener};
 
 use crate::support::{
-    Network, TestRelay, extend_circuit, get_failure, run_with_timeout, wait_until,
+    LOOPBACK, Network, TestRelay, extend_circuit, get_failure, run_with_timeout, wait_until,
 };
 
 #[tokio::test]
@@ -120,6 +121,23 @@ async fn a_draining_exit_resumes_streams_and_opens_none_until_its_timeout() {
     run_during_shutdown(&network.relays[2], use_relay).await;
     network.relays[2].reload_with(|settings| settings.shutdown_timeout = Duration::from_millis(50));
     run_with_timeout(network.relays[2].get_daemon().shut_down()).await;
+}
+
+/// A reset that leaves only with the process is lost if the host's network goes with it.
+#[tokio::test]
+async fn an_exit_resets_its_servers_before_its_process_ends() {
+    let mut network = Network::start().await;
+    network.relays[2].reload_with(|settings| settings.shutdown_timeout = Duration::from_millis(50));
+    let listener = TcpListener::bind(LOOPBACK).await.unwrap();
+    let (circuit, address) = (
+        network.build_circuit(3).await,
+        listener.local_addr().unwrap(),
+    );
+    let _stream = network.client.open_stream(&circuit, address).await.unwrap();
+    let (mut server, _) = listener.accept().await.unwrap();
+    run_with_timeout(network.relays[2].get_daemon().shut_down()).await;
+    let error = run_with_timeout(server.read_u8()).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::ConnectionReset);
 }
 
 async fn run_during_shutdown(relay: &TestRelay, future: impl Future<Output = ()>) {

@@ -9,12 +9,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_datapath::{Command, DataPathStatus, Downlink, Engine, EngineSettings, Load, Uplink};
+use finchway_datapath::{
+    Command, DataPathStatus, Downlink, Engine, EngineSettings, Load, StreamCommand, Uplink,
+};
 use finchway_protocol::{
     extension::ExtensionSet,
     message::{MAX_HOST_LENGTH, Target},
     random::generate_secret,
-    reason::RefusalReason,
+    reason::{RefusalReason, ResetReason},
 };
 use finchway_scheduler::SchedulerKind;
 use prometheus_client::registry::Registry;
@@ -182,9 +184,13 @@ impl DataPath {
     }
 
     /// Tells the client of every circuit that ends here that its streams are lost, by a teardown. Unlike
-    /// a stream's reset, that waits behind no data and for no credit.
+    /// a stream's reset, that waits behind no data and for no credit. Then resets the streams' servers.
     pub fn report_stop(&self) {
-        self.0.inboxes.post_to_all_workers(|| Request::ReportStop);
+        let inboxes = &self.0.inboxes;
+        inboxes.post_to_all_workers(|| Request::ReportStop);
+        for token in inboxes.shared.list_open_streams() {
+            inboxes.post_to_stream(token, StreamCommand::Close(ResetReason::UnknownToken));
+        }
     }
 
     /// Resets all of a client's streams, and returns once their far ends have confirmed that. Until
