@@ -42,6 +42,13 @@ No test has run it under systemd. Under `strace`, the only call that the unit's 
 In all eight cases a pushed reply, both ends of file and a reset in either direction arrive.
 Without the repeated call after a kill, four of these tests fail.
 
+**Under load.** An exit without capabilities, with an early build of the new window rules, served 250 used streams that fetch 40 kB together at 10 Mbit/s. One run each, in real time:
+
+| Helper | Calls, with probes | Cut replies | Last first byte |
+|---|--:|--:|--:|
+| Undisturbed | 301 | 0 | 0.74 s |
+| Killed in repair mode at every 40th call, and restarted after 0.1 s (7 kills) | 281 | 0 | 1.8 s |
+
 ## What remains
 
 - One stream waits while the helper is paused or dead within its call. systemd restarts a dead one after 100 ms.
