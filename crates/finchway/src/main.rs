@@ -30,6 +30,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 // single-threaded process.
 fn main() -> ExitCode {
     huge_pages::initialize_allocator();
+    finchway_transport::allocator::set_release_function(|| mimalloc::collect(false));
     let arguments = cli::Arguments::parse();
     logging::initialize_logging(arguments.log_level);
     process::raise_descriptor_limit();
