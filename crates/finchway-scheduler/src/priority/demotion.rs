@@ -4,7 +4,12 @@
 //! seconds. It tells the later hops, which cannot tell clients apart. `journal/client-shares.md` has
 //! the alternatives.
 
-use std::time::{Duration, Instant};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::frame::Demand;
 
 use super::{FlowId, LOW_RATE_CELL_BYTES_PER_SECOND, Micros, Scheduler};
 use crate::RateMeter;
@@ -73,18 +78,14 @@ impl ClientLoad {
         }
     }
 
-    /// Returns whether the flow must be demoted. A flow with under half the rate of those that carry
-    /// the client's typical byte is not, so the client's own chat keeps its priority.
-    fn record_bytes(
-        &mut self,
-        byte_count: f64,
-        flow_rate: f64,
-        max_rate: f64,
-        now: Instant,
-    ) -> bool {
+    fn record_bytes(&mut self, byte_count: f64, flow_rate: f64, now: Instant) {
         self.bytes.record_amount(byte_count, now);
-        self.weighted_bytes
-            .record_amount(byte_count * flow_rate, now);
+        (self.weighted_bytes).record_amount(byte_count * flow_rate, now);
+    }
+
+    /// Returns whether a flow of `flow_rate` must be demoted. One with under half the rate of those
+    /// that carry the client's typical byte is not, so the client's own chat keeps its priority.
+    fn check_share(&mut self, flow_rate: f64, max_rate: f64, now: Instant) -> bool {
         let rate = self.bytes.get_rate(now);
         if rate <= max_rate {
             return false;
@@ -98,42 +99,73 @@ impl<T: Copy> Scheduler<T> {
     /// Counts `wire_bytes` of the flow toward the low-rate load, unless its own traffic makes it bulk.
     /// Call this before [`Self::record_service`]. Returns whether its circuit must be demoted.
     pub fn record_low_rate_load(&mut self, id: FlowId, wire_bytes: usize, now: Instant) -> bool {
-        let (time, byte_count) = (self.to_micros(now), wire_bytes as f64);
+        let time = self.to_micros(now);
         let flow = &mut self.flows[id.0];
+        let is_demoted = time < flow.demoted_until;
+        if flow.client.is_some() {
+            let interval = time.saturating_sub(flow.served_at.unwrap_or(time));
+            flow.recent_bytes *=
+                (-Duration::from_micros(interval).div_duration_f32(TIME_CONSTANT)).exp();
+        }
         if flow.activity.is_bulk(time) {
             return false;
         }
-        let is_demoted = time < flow.demoted_until;
-        let amounts = &mut self.common.unmerged_low_rate_bytes;
+        self.transfer_recent_bytes(id, is_demoted, now);
+        let (flow, amounts) = (
+            &mut self.flows[id.0],
+            &mut self.common.unmerged_low_rate_bytes,
+        );
         match is_demoted {
-            true => amounts.demoted += byte_count,
-            false => amounts.prioritized += byte_count,
+            true => amounts.demoted += wire_bytes as f64,
+            false => amounts.prioritized += wire_bytes as f64,
         }
         let Some(client) = &flow.client else {
             return false;
         };
-        let interval = Duration::from_micros(time.saturating_sub(flow.served_at.unwrap_or(time)));
-        flow.low_rate = flow.low_rate * (-interval.div_duration_f32(TIME_CONSTANT)).exp()
-            + wire_bytes as f32 / TIME_CONSTANT.as_secs_f32();
-        let free_rate = SHARED_FRACTION * self.total_rate - self.low_rates.prioritized;
-        let max_rate = (SHARE_FACTOR * free_rate).max(MIN_CLIENT_RATE);
-        !is_demoted
-            && (client.lock_low_rate_load()).record_bytes(
-                byte_count,
-                flow.low_rate.into(),
-                max_rate,
-                now,
-            )
+        flow.recent_bytes += wire_bytes as f32;
+        if is_demoted {
+            return false;
+        }
+        let flow_rate = to_rate(flow.recent_bytes.into());
+        let total_rate = self.low_rates.prioritized + to_rate(amounts.prioritized);
+        let free_rate = SHARED_FRACTION * self.total_rate - total_rate;
+        let mut load = client.lock_low_rate_load();
+        load.record_bytes(wire_bytes as f64, flow_rate, now);
+        let must_demote = load.check_share(
+            flow_rate,
+            (SHARE_FACTOR * free_rate).max(MIN_CLIENT_RATE),
+            now,
+        );
+        drop(load);
+        self.transfer_recent_bytes(id, must_demote, now);
+        must_demote
     }
 
-    /// Makes the flow bulk for a few seconds. Returns false, and changes nothing, during the first half
-    /// of a demotion, which bounds how often a peer can make this node pass one on.
+    /// Moves the recent traffic of a client's flow to the class that it now has. The rates then change
+    /// at once. If they lagged, all flows would be demoted together, and return together as a flood.
+    fn transfer_recent_bytes(&mut self, id: FlowId, is_demoted: bool, now: Instant) {
+        let flow = &mut self.flows[id.0];
+        if mem::replace(&mut flow.counts_as_demoted, is_demoted) != is_demoted
+            && let Some(client) = &flow.client
+        {
+            let byte_count = f64::from(flow.recent_bytes);
+            let change = if is_demoted { -byte_count } else { byte_count };
+            self.common.unmerged_low_rate_bytes.prioritized += change;
+            self.common.unmerged_low_rate_bytes.demoted -= change;
+            (client.lock_low_rate_load()).record_bytes(change, to_rate(byte_count), now);
+        }
+    }
+
+    /// Makes the flow bulk, with the least weight, for a few seconds. Returns false, and changes nothing,
+    /// during the first half of a demotion, which bounds how often a peer can make this node pass one on.
     pub fn demote_flow(&mut self, id: FlowId, now: Instant) -> bool {
         let (time, duration) = (self.to_micros(now), DEMOTION_DURATION.as_micros() as Micros);
-        let demoted_until = &mut self.flows[id.0].demoted_until;
-        let is_due = *demoted_until <= time + duration / 2;
+        let flow = &mut self.flows[id.0];
+        let is_due = flow.demoted_until <= time + duration / 2;
         if is_due {
-            *demoted_until = time + duration;
+            flow.demoted_until = time + duration;
+            // It has rarely been backlogged, so it would otherwise outweigh other clients' downloads.
+            flow.usage.raise_age(Demand::MAX_AGE_SECONDS);
         }
         is_due
     }
@@ -153,4 +185,8 @@ impl<T: Copy> Scheduler<T> {
                 // The client's rate takes a while to exceed its share again after its demotions end.
                 .is_some_and(|time| now < time + 2 * DEMOTION_DURATION)
     }
+}
+
+fn to_rate(recent_bytes: f64) -> f64 {
+    recent_bytes / TIME_CONSTANT.as_secs_f64()
 }

@@ -35,8 +35,10 @@ pub(super) struct Flow<T> {
     pub activity: Activity,
     pub usage: FlowUsage,
     pub decayed_count: DecayedCount,
-    /// The recent low-rate service of a client's flow, in bytes per second, as of `served_at`.
-    pub low_rate: f32,
+    /// The decayed low-rate service of a client's flow, as of `served_at`.
+    pub recent_bytes: f32,
+    /// The low-rate load has `recent_bytes` among its demoted traffic.
+    pub counts_as_demoted: bool,
     /// Until this time the flow is bulk whatever it sends, because its client exceeds its share.
     pub demoted_until: Micros,
     /// The socket's virtual time at which the flow's last bulk service ended.
@@ -76,7 +78,8 @@ impl<T> Flow<T> {
             activity: Activity::default(),
             usage: FlowUsage::default(),
             decayed_count: DecayedCount::default(),
-            low_rate: 0.0,
+            recent_bytes: 0.0,
+            counts_as_demoted: false,
             demoted_until: 0,
             virtual_finish: 0,
             first_served_at: None,

@@ -31,14 +31,14 @@ fn connect_clients(client_count: usize, indexes: Range<usize>) -> (Uplink, Vec<F
     (uplink, control_flows)
 }
 
-/// Returns the highest percentage of the uplink that low-rate flows take in two seconds.
+/// Returns the highest percentage of the uplink that low-rate flows take in half a second.
 fn measure_peak_percent(uplink: &mut Uplink, typing_indexes: Range<usize>) -> u64 {
     let measure_percent = |_| {
         uplink.low_rate_bytes = 0;
-        uplink.run_for(2 * SECOND, typing_indexes.clone());
-        uplink.low_rate_bytes as u64 * 100 / (2 * RATE)
+        uplink.run_for(SECOND / 2, typing_indexes.clone());
+        uplink.low_rate_bytes as u64 * 100 / (RATE / 2)
     };
-    (0..15).map(measure_percent).max().unwrap()
+    (0..60).map(measure_percent).max().unwrap()
 }
 
 #[test]
@@ -93,6 +93,7 @@ fn demotion_expires_and_is_renewed_only_in_its_second_half() {
     let renewals =
         [0, 1, 3].map(|seconds| uplink.scheduler.demote_flow(flow, start + seconds * SECOND));
     assert_eq!(renewals, [true, false, true]);
+    assert!(uplink.scheduler.get_weight(flow) < 1.5);
     let is_bulk = [6, 7].map(|seconds| uplink.scheduler.is_bulk(flow, start + seconds * SECOND));
     assert_eq!(is_bulk, [true, false]);
 }
