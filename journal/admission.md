@@ -199,3 +199,28 @@ No target found a defect. First runs, of 2 minutes each: `frame` 1.9 million inp
 
 After the changes to heartbeats, `Create`, `Extend` and connection refusals, every target ran for 2 minutes again, and
 `tls` and `data_path` for 5 more, without a finding.
+
+## One pure function
+
+**Problem.** The reserves were spread over five methods that each took their own snapshots and locks, and `status` restated the decision. A review found one bug that came of it:
+[a check that changed state](bugs/n-refused-move-frees-slot.md) before a later check could refuse. Most rules could be tested only with a running data path.
+
+**Design.** `decide_admission(capacity, usage, class)` reads two snapshots and changes nothing. One lock covers the snapshots, the decision and the new leases, and the ledger then records what later decisions must remember.
+The reserves are the arms of one `match`. `status` asks for a new user's circuit, connection and stream.
+
+| Option | Verdict |
+|---|---|
+| A table of constants, with a percentage and flags for each class | Rejected on paper. Three reserves depend on the usage, and would each need a flag that only one row sets |
+| One lock for all counters, also taken when a lease is dropped | Rejected on paper. A release only lowers a count, so it cannot make a decision wrong |
+| The lone client's refusal at its [low-rate share](client-shares.md#the-low-rate-class) as a class | Left in the data path, which has the client's rates |
+
+**Checked against the old code** before its deletion. Both versions got the same generated operations over a simulated data path and clock: 3,000 seeds, and 5.4 million decisions
+of every class, with every refusal reason that admission gives. All were equal once the first of these differences was repaired in the old copy.
+
+- The old code counted expired slots of lost circuits against their maximum, and could then keep no slot for a newly lost one. It showed at seed 632, and only after we had skewed the generator toward one client:
+  the first version had produced 2 `peer_share` refusals of circuits, and the second 28,937. Test: `expired_slots_do_not_displace_that_of_a_newly_lost_circuit`.
+- `status` was compared 376,000 times. In 14% both versions refused, but the old one named another reason, since it tested the limits in another order than requests did.
+  In 37 cases only one of them refused, for `streams` or `uplink_test`: the new answer is that of a real request.
+- By reading, the old `status` also ignored the limit on a far end's incoming connections, and could itself start the 20 s hold after an overload.
+
+The refactoring makes no claim about speed, and we did not measure it.
