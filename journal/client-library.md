@@ -30,7 +30,7 @@ The plain HTTP proxy keeps its loopback connection, because it reads that socket
 ## What the library exposed
 
 The proxy never dropped a stream's task before its end, and the pool relied on that: it learned of an end only from that task. A caller of `connect` can cancel at any time, for example with a timeout.
-Dropping the task now reports the end. `cancelled_connect_leaves_no_stream` covers it.
+Dropping the task now reports the end. `cancelled_connect_leaves_no_stream` fails without that.
 
 ## Checks
 
