@@ -6,7 +6,7 @@ use finchway_protocol::{
     reason::{ExtendFailure, RefusalReason, TeardownReason},
 };
 
-use super::health::Cause;
+use super::circuit_breaker::Cause;
 use crate::route::{Route, Step};
 
 /// Returns what a teardown is evidence against. A hop can implicate only itself or its next link.

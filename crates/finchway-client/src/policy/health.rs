@@ -14,43 +14,22 @@ use finchway_protocol::{
     reason::{ExtendFailure, RefusalReason},
 };
 
-use crate::{
-    backoff::compute_backoff,
-    route::{ExitTarget, Step},
+use super::{
+    circuit_breaker::{Cause, CircuitBreaker},
+    far_end_liveness::FarEndLiveness,
 };
+use crate::route::{ExitTarget, Step};
 
-/// A component is avoided for twice as long as it has been failing, within these bounds.
-const MIN_AVOIDANCE: Duration = Duration::from_secs(5);
-const MAX_AVOIDANCE: Duration = Duration::from_secs(120);
 /// For how long an exit is avoided for a service that it lacked while another exit had it.
 const SERVICE_AVOIDANCE: Duration = Duration::from_mins(30);
 /// A destination can make any exit appear to lack a service, so new paths avoid only this many.
 const MAX_AVOIDED_EXIT_COUNT: usize = 3;
-
-/// A node that has refused has recovered once it has admitted this many circuits in a row.
-const RECOVERY_SUCCESS_COUNT: u32 = 16;
-
-/// For how long a single relay has to repeat a report about the next node before it is believed.
-/// It is asked repeatedly only if no other route exists.
-const CONFIRMATION_TIME: Duration = Duration::from_secs(2);
-/// A silent node is reported at least this often while builds reach its hop.
-const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(12);
 
 /// A node's failures count for one role, so that no report about a later hop affects a guard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Component {
     Node(HopRole, Identity),
     Link(HopRole, Identity, Identity),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Cause {
-    /// A handshake failed or is overdue.
-    Build(ExtendFailure),
-    /// The previous hop has torn a circuit down.
-    Teardown,
-    /// A circuit ended with a report that no hop authenticated, which any hop can cause.
-    InvalidReport,
 }
 
 /// What an exit can lack although its policy allows a destination.
@@ -70,74 +49,10 @@ pub struct Penalty {
 
 #[derive(Default)]
 pub struct Health {
-    failures: HashMap<Component, Failure>,
+    breakers: HashMap<Component, CircuitBreaker>,
     /// When each service was last missing.
     missing_services: HashMap<(Identity, ExitService), Instant>,
-    /// The relay and the far end of each last link over which a handshake has succeeded.
-    verified_links: HashSet<(Identity, Identity)>,
-    /// The start of the latest build that each far end has answered. A paused client reads answers late.
-    handshake_times: HashMap<Identity, Instant>,
-    /// The unanswered handshakes since each far end's last answer. Its failure can expire between two.
-    unreachable_far_ends: HashMap<Identity, Reports>,
-}
-
-/// Why a node does not exist, according to the relays before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Absence {
-    pub cause: ExtendFailure,
-    /// A reporter had reached the node before, so a firewall of its own is not the cause.
-    pub is_verified: bool,
-    /// The reports have continued for [`CONFIRMATION_TIME`].
-    pub is_lasting: bool,
-    pub reporter_count: usize,
-    /// The node's own host has closed a monitor connection, so the reports do not concern another host.
-    pub has_closed_link: bool,
-}
-
-struct Failure {
-    cause: Cause,
-    first_time: Instant,
-    last_time: Instant,
-    reports: Reports,
-    /// The reports that the node does not exist, since it last answered.
-    absence: Option<AbsenceSeries>,
-    /// Those of them that prove a stopped process. No other cause may confirm or verify them.
-    closed_port: Option<AbsenceSeries>,
-    /// The node has closed a monitor connection or announced its shutdown since its last handshake.
-    has_closed_link: bool,
-    /// The first relay that reported a failed handshake, and whether another one has since.
-    build_reporter: Option<(Option<Identity>, bool)>,
-    probe_count: u32,
-    next_probe_time: Instant,
-    /// Circuits that the node has admitted since its last refusal.
-    success_count: u32,
-    /// Probes that may start without waiting for `next_probe_time`.
-    probe_credit: u32,
-}
-
-struct AbsenceSeries {
-    cause: ExtendFailure,
-    is_verified: bool,
-    reports: Reports,
-    reporters: HashSet<Option<Identity>>,
-}
-
-/// A series of reports. One relay may lie or be firewalled, so it takes a second to confirm them.
-#[derive(Clone, Copy)]
-struct Reports {
-    first_reporter: Option<Identity>,
-    first_time: Instant,
-    last_time: Instant,
-    is_confirmed: bool,
-}
-
-impl Cause {
-    pub fn get_refusal(self) -> Option<RefusalReason> {
-        match self {
-            Self::Build(ExtendFailure::Refused(reason)) => Some(reason),
-            _ => None,
-        }
-    }
+    liveness: FarEndLiveness,
 }
 
 impl ExitService {
@@ -160,70 +75,48 @@ impl Health {
     pub fn record_failure(&mut self, step: Step, cause: Cause, now: Instant) {
         if let Cause::Build(ExtendFailure::Stopped { elapsed_millis }) = cause {
             let elapsed = Duration::from_millis(elapsed_millis.into());
-            let handshake_age = self.handshake_times.get(&step.to).map(|time| now - *time);
+            let handshake_age = self.liveness.get_handshake_age(step.to, now);
             // A stop before the latest handshake concerns an earlier process, and perhaps another address.
             if handshake_age.is_some_and(|age| elapsed > age) {
                 return self.record_failure(step, Cause::Build(ExtendFailure::Unreachable), now);
             }
             self.record_failure(step, Cause::Build(ExtendFailure::NotListening), now);
             if handshake_age.is_some() {
-                self.record_closed_link(step);
+                self.liveness.record_closed_link(step);
             }
             return;
         }
         let [link, node] = list_components(step);
         let link = link.filter(|_| cause.get_refusal().is_none());
         let node = node.filter(|_| cause != Cause::InvalidReport);
-        let is_verified = step
-            .from
-            .is_some_and(|from| self.is_link_verified(from, step.to));
         for component in link.into_iter().chain(node) {
-            let entry = self.failures.entry(component);
-            let failure = entry.or_insert_with(|| Failure::new(step, cause, now));
-            if now - failure.last_time > 2 * failure.get_avoidance() {
-                *failure = Failure::new(step, cause, now);
+            if (self.breakers.get(&component)).is_some_and(|breaker| breaker.is_expired(now)) {
+                self.remove_breaker(component);
             }
-            failure.record_report(step, cause, is_verified, now);
-            failure.reports.is_confirmed |= link.is_none() || Some(component) == link;
+            let entry = self.breakers.entry(component);
+            let breaker = entry.or_insert_with(|| CircuitBreaker::new(step, cause, now));
+            breaker.record_failure(step, cause, link.is_none() || Some(component) == link, now);
         }
-        if cause.get_refusal().is_some() {
-            self.unreachable_far_ends.remove(&step.to);
-        } else if cause == Cause::Build(ExtendFailure::Unreachable) && step.role.is_far_end() {
-            let reports = self
-                .unreachable_far_ends
-                .entry(step.to)
-                .or_insert(Reports::new(step, now));
-            *reports = reports.add_report(step, false, now);
-        }
+        self.liveness.record_failure(step, cause, now);
     }
 
-    /// Adds to the failure of `step` that its node has closed a monitor connection.
-    fn record_closed_link(&mut self, step: Step) {
-        let node = Component::Node(step.role, step.to);
-        if let Some(failure) = self.failures.get_mut(&node) {
-            failure.has_closed_link = true;
-        }
+    pub fn get_liveness(&self) -> &FarEndLiveness {
+        &self.liveness
     }
 
     pub fn record_handshake_time(&mut self, step: Step, started_at: Instant) {
-        if step.role.is_far_end() {
-            let time = self.handshake_times.entry(step.to).or_insert(started_at);
-            *time = started_at.max(*time);
-        }
+        self.liveness.record_handshake_time(step, started_at);
     }
 
     /// Returns whether a component of `step` had been failing.
     pub fn record_success(&mut self, step: Step) -> bool {
-        if let Some(from) = step.from.filter(|_| step.role.is_far_end()) {
-            self.verified_links.insert((from, step.to));
-        }
-        self.unreachable_far_ends.remove(&step.to);
+        self.liveness.record_success(step);
         let mut was_failing = false;
         for component in list_components(step).iter().flatten() {
-            if let Some(failure) = self.failures.get_mut(component) {
+            if let Some(breaker) = self.breakers.get_mut(component) {
                 was_failing = true;
-                if failure.record_success() {
-                    self.failures.remove(component);
+                if breaker.record_success() {
+                    self.remove_breaker(*component);
                 }
             }
         }
@@ -233,10 +126,8 @@ impl Health {
     /// Reserves the failed components of `step` for the build that is about to try them.
     pub fn record_probe(&mut self, step: Step, now: Instant) {
         for component in list_components(step).iter().flatten() {
-            if let Some(failure) = self.failures.get_mut(component) {
-                failure.next_probe_time = now + compute_backoff(failure.probe_count);
-                failure.probe_count += 1;
-                failure.probe_credit = failure.probe_credit.saturating_sub(1);
+            if let Some(breaker) = self.breakers.get_mut(component) {
+                breaker.record_probe(now);
             }
         }
     }
@@ -244,17 +135,16 @@ impl Health {
     /// Returns when a build may next try `step`, if it leaves `extra_delay` after each probe to
     /// more urgent builds.
     pub fn get_probe_time(&self, step: Step, extra_delay: Duration) -> Option<Instant> {
-        self.iter_failures(step)
-            .filter(|failure| failure.reports.is_confirmed && failure.probe_credit == 0)
-            .map(|failure| failure.next_probe_time + extra_delay)
+        self.iter_breakers(step)
+            .filter_map(|breaker| Some(breaker.get_probe_time()? + extra_delay))
             .max()
     }
 
     pub fn compute_penalty(&self, steps: impl Iterator<Item = Step>, now: Instant) -> Penalty {
         let mut penalty = Penalty::default();
         for component in steps.flat_map(list_components).flatten() {
-            if let Some(failure) = self.get_recent_failure(component, now) {
-                let time = Some(failure.last_time);
+            if let Some(breaker) = self.get_open_breaker(component, now) {
+                let time = Some(breaker.get_failure_time());
                 penalty.failure_count += 1;
                 penalty.latest_failure_time = penalty.latest_failure_time.max(time);
                 if matches!(component, Component::Link(..)) {
@@ -267,41 +157,31 @@ impl Health {
 
     /// Returns whether any recent report, confirmed or not, concerns the node.
     pub fn is_suspect(&self, role: HopRole, node: Identity, now: Instant) -> bool {
-        self.get_recent_failure(Component::Node(role, node), now)
+        self.get_open_breaker(Component::Node(role, node), now)
             .is_some()
     }
 
     /// Returns whether the node has a lasting refusal or a confirmed failure.
     pub fn is_failing(&self, role: HopRole, node: Identity, now: Instant) -> bool {
-        self.get_recent_failure(Component::Node(role, node), now)
-            .is_some_and(|failure| failure.reports.is_confirmed && !failure.is_momentary())
+        self.get_open_breaker(Component::Node(role, node), now)
+            .is_some_and(|breaker| breaker.is_confirmed() && !breaker.is_momentary())
     }
 
     /// Returns whether a recent handshake with the node failed, which no later hop can cause.
     pub fn has_failed_build(&self, role: HopRole, node: Identity, now: Instant) -> bool {
-        self.get_recent_failure(Component::Node(role, node), now)
-            .is_some_and(|failure| {
-                matches!(failure.cause, Cause::Build(_)) && !failure.is_momentary()
-            })
-    }
-
-    /// Returns whether two relays have had no answer from `far_end` since its last one, and such
-    /// reports continue.
-    pub fn is_unreachable(&self, far_end: Identity, now: Instant) -> bool {
-        self.unreachable_far_ends
-            .get(&far_end)
-            .is_some_and(|reports| {
-                reports.is_confirmed && now - reports.last_time < MAX_REPORT_INTERVAL
+        self.get_open_breaker(Component::Node(role, node), now)
+            .is_some_and(|breaker| {
+                matches!(breaker.get_cause(), Cause::Build(_)) && !breaker.is_momentary()
             })
     }
 
     /// Returns the node's latest answer, if that was a refusal.
     pub fn get_refusal(&self, role: HopRole, node: Identity) -> Option<RefusalReason> {
-        let failure = self.failures.get(&Component::Node(role, node))?;
-        failure
-            .cause
+        let breaker = self.breakers.get(&Component::Node(role, node))?;
+        breaker
+            .get_cause()
             .get_refusal()
-            .filter(|_| failure.success_count == 0)
+            .filter(|_| !breaker.is_half_open())
     }
 
     /// Returns whether the node has refused a circuit, and has not fully recovered.
@@ -311,26 +191,8 @@ impl Health {
 
     /// Returns the node's latest refusal, unless it has fully recovered.
     pub fn get_unrecovered_refusal(&self, role: HopRole, node: Identity) -> Option<RefusalReason> {
-        let failure = self.failures.get(&Component::Node(role, node))?;
-        failure.cause.get_refusal()
-    }
-
-    /// Returns why the node does not exist, if that was confirmed at or after `time`.
-    pub fn get_absence(&self, role: HopRole, node: Identity, time: Instant) -> Option<Absence> {
-        let failure = self.failures.get(&Component::Node(role, node))?;
-        let series = (failure.closed_port.iter().chain(&failure.absence))
-            .find(|series| series.reports.is_confirmed && series.reports.last_time >= time)?;
-        Some(Absence {
-            cause: series.cause,
-            is_verified: series.is_verified,
-            is_lasting: series.reports.last_time - series.reports.first_time >= CONFIRMATION_TIME,
-            reporter_count: series.reporters.len(),
-            has_closed_link: failure.has_closed_link,
-        })
-    }
-
-    pub fn is_link_verified(&self, from: Identity, far_end: Identity) -> bool {
-        self.verified_links.contains(&(from, far_end))
+        let breaker = self.breakers.get(&Component::Node(role, node))?;
+        breaker.get_cause().get_refusal()
     }
 
     /// Returns whether a recent handshake over the link failed.
@@ -341,16 +203,12 @@ impl Health {
         to: Identity,
         now: Instant,
     ) -> bool {
-        self.get_recent_failure(Component::Link(role, from, to), now)
-            .is_some_and(|failure| matches!(failure.cause, Cause::Build(_)))
+        self.get_open_breaker(Component::Link(role, from, to), now)
+            .is_some_and(|breaker| matches!(breaker.get_cause(), Cause::Build(_)))
     }
 
     pub fn retain_far_ends(&mut self, far_ends: &HashSet<Identity>) {
-        self.verified_links.retain(|(_, to)| far_ends.contains(to));
-        self.handshake_times
-            .retain(|far_end, _| far_ends.contains(far_end));
-        self.unreachable_far_ends
-            .retain(|far_end, _| far_ends.contains(far_end));
+        self.liveness.retain_far_ends(far_ends);
     }
 
     pub fn record_missing_service(&mut self, exit: Identity, service: ExitService, now: Instant) {
@@ -377,26 +235,42 @@ impl Health {
 
     /// Forgets the failures that a local outage or a suspend may have caused.
     pub fn remove_timeouts(&mut self) {
-        self.failures
-            .retain(|_, failure| failure.cause != Cause::Build(ExtendFailure::Unreachable));
+        self.remove_breakers(|breaker| {
+            breaker.get_cause() == Cause::Build(ExtendFailure::Unreachable)
+        });
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
-        self.failures
-            .retain(|_, failure| now - failure.last_time < 2 * failure.get_avoidance());
+        self.remove_breakers(|breaker| breaker.is_expired(now));
         self.missing_services
             .retain(|_, time| now - *time < SERVICE_AVOIDANCE);
     }
 
-    fn iter_failures(&self, step: Step) -> impl Iterator<Item = &Failure> {
-        let components = list_components(step).into_iter().flatten();
-        components.filter_map(|component| self.failures.get(&component))
+    fn remove_breaker(&mut self, component: Component) {
+        self.breakers.remove(&component);
+        if let Component::Node(role, node) = component {
+            self.liveness.remove_evidence(role, node);
+        }
     }
 
-    fn get_recent_failure(&self, component: Component, now: Instant) -> Option<&Failure> {
-        let failure = self.failures.get(&component)?;
-        (failure.success_count == 0 && now < failure.last_time + failure.get_avoidance())
-            .then_some(failure)
+    fn remove_breakers(&mut self, predicate: impl Fn(&CircuitBreaker) -> bool) {
+        let entries = self
+            .breakers
+            .iter()
+            .filter(|(_, breaker)| predicate(breaker));
+        for component in Vec::from_iter(entries.map(|(component, _)| *component)) {
+            self.remove_breaker(component);
+        }
+    }
+
+    fn iter_breakers(&self, step: Step) -> impl Iterator<Item = &CircuitBreaker> {
+        let components = list_components(step).into_iter().flatten();
+        components.filter_map(|component| self.breakers.get(&component))
+    }
+
+    fn get_open_breaker(&self, component: Component, now: Instant) -> Option<&CircuitBreaker> {
+        let breaker = self.breakers.get(&component)?;
+        breaker.is_open(now).then_some(breaker)
     }
 }
 
@@ -409,110 +283,10 @@ fn list_components(step: Step) -> [Option<Component>; 2] {
     ]
 }
 
-impl Failure {
-    fn new(step: Step, cause: Cause, now: Instant) -> Self {
-        Self {
-            cause,
-            first_time: now,
-            last_time: now,
-            reports: Reports::new(step, now),
-            absence: None,
-            closed_port: None,
-            has_closed_link: false,
-            build_reporter: None,
-            probe_count: 0,
-            next_probe_time: now,
-            success_count: 0,
-            probe_credit: 0,
-        }
-    }
-
-    fn get_avoidance(&self) -> Duration {
-        (2 * (self.last_time - self.first_time)).clamp(MIN_AVOIDANCE, MAX_AVOIDANCE)
-    }
-
-    fn is_momentary(&self) -> bool {
-        self.cause
-            .get_refusal()
-            .is_some_and(RefusalReason::is_momentary)
-    }
-
-    fn record_report(&mut self, step: Step, cause: Cause, is_verified: bool, now: Instant) {
-        use ExtendFailure::{NotPermitted, Refused, Unreachable};
-
-        self.reports = self.reports.add_report(step, true, now);
-        if let Cause::Build(_) = cause {
-            let (first_reporter, has_other) = self.build_reporter.get_or_insert((step.from, false));
-            *has_other |= *first_reporter != step.from;
-        }
-        match cause {
-            Cause::Build(Refused(_)) => (self.absence, self.closed_port) = (None, None),
-            Cause::Teardown | Cause::InvalidReport | Cause::Build(Unreachable) => {}
-            // The previous relay's directory lacks the node.
-            Cause::Build(NotPermitted) if step.role != HopRole::Endpoint => {}
-            Cause::Build(failure) => {
-                // Timeouts at other relays contradict a single reporter.
-                let is_only_reporter = matches!(self.build_reporter, Some((_, false)));
-                let add_report = |series: &mut Option<AbsenceSeries>| {
-                    series.take_if(|series| now - series.reports.last_time >= CONFIRMATION_TIME);
-                    let series = series.get_or_insert_with(|| AbsenceSeries {
-                        cause: failure,
-                        is_verified,
-                        reports: Reports::new(step, now),
-                        reporters: HashSet::new(),
-                    });
-                    if failure != ExtendFailure::NotListening {
-                        series.cause = failure;
-                    }
-                    series.is_verified |= is_verified;
-                    series.reports = series.reports.add_report(step, is_only_reporter, now);
-                    series.reporters.insert(step.from);
-                };
-                add_report(&mut self.absence);
-                if failure == ExtendFailure::NotListening {
-                    add_report(&mut self.closed_port);
-                }
-            }
-        }
-        self.has_closed_link |= cause.get_refusal() == Some(RefusalReason::ShuttingDown);
-        (self.cause, self.last_time) = (cause, now);
-        (self.success_count, self.probe_credit) = (0, 0);
-    }
-
-    /// Returns whether the failure is over. One admission may only mean that one circuit has closed,
-    /// so after a refusal the probes double with each round trip, as in TCP's slow start.
-    fn record_success(&mut self) -> bool {
-        self.has_closed_link = false;
-        self.success_count += 1;
-        self.probe_credit += 2;
-        self.cause.get_refusal().is_none() || self.success_count >= RECOVERY_SUCCESS_COUNT
-    }
-}
-
-impl Reports {
-    fn new(step: Step, now: Instant) -> Self {
-        Self {
-            first_reporter: step.from,
-            first_time: now,
-            last_time: now,
-            is_confirmed: false,
-        }
-    }
-
-    fn add_report(self, step: Step, accepts_repetition: bool, now: Instant) -> Self {
-        Self {
-            last_time: now,
-            is_confirmed: self.is_confirmed
-                || step.from != self.first_reporter
-                || (accepts_repetition && now - self.first_time >= CONFIRMATION_TIME),
-            ..self
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::policy::circuit_breaker::{MAX_AVOIDANCE, MIN_AVOIDANCE, RECOVERY_SUCCESS_COUNT};
 
     const EXIT: Identity = Identity([9; 32]);
     const FULL: ExtendFailure = ExtendFailure::Refused(RefusalReason::MaxCircuits);
@@ -573,7 +347,7 @@ mod tests {
             [true, true, false]
         );
         (1..RECOVERY_SUCCESS_COUNT).for_each(|_| assert!(health.record_success(create_step(1))));
-        assert!(health.failures.is_empty());
+        assert!(health.breakers.is_empty());
     }
 
     #[test]
@@ -591,11 +365,16 @@ mod tests {
                 health.record_failure(create_step(middle_index), cause, now);
             }
             assert_eq!(
-                health.get_absence(HopRole::Exit, EXIT, start).is_some(),
+                health
+                    .liveness
+                    .get_unreachable_report(HopRole::Exit, EXIT, start)
+                    .is_some(),
                 expected
             );
             assert_eq!(
-                health.get_absence(HopRole::Exit, EXIT, start + MAX_AVOIDANCE),
+                health
+                    .liveness
+                    .get_unreachable_report(HopRole::Exit, EXIT, start + MAX_AVOIDANCE),
                 None
             );
         }

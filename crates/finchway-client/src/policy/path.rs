@@ -268,7 +268,11 @@ impl Path {
             now,
             ..
         } = context;
-        let is_verified = |exit: &Identity| health.is_link_verified(*exit, endpoint.node_id);
+        let is_verified = |exit: &Identity| {
+            health
+                .get_liveness()
+                .is_link_verified(*exit, endpoint.node_id)
+        };
         let is_candidate = |exits: &[Relay], exit: &RelayRecord| {
             endpoint.get_exit_target().may_be_allowed_by(exit)
                 && exits.iter().all(|other| other.identity != exit.identity)

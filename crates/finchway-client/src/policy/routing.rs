@@ -2,13 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_directory::Role;
 use finchway_protocol::{hop::HopRole, identity::Identity, reason::RefusalReason};
 
-use super::{health::Health, path::Context};
+use super::{health::Health, route_candidates::RouteCandidates};
 use crate::{
     error::StreamError,
-    route::{DIRECT_ROLES, FarEnd, Relay, Route, Step},
+    route::{FarEnd, Relay, Route, Step},
 };
 
 /// What the next circuit of a path has to satisfy.
@@ -38,7 +37,7 @@ pub struct RouteRequest<'a> {
 pub struct RouteSelection {
     pub route: Option<Route>,
     /// Set if there is no route without a recent failure. `route` is then a probe.
-    pub obstacle: Option<StreamError>,
+    pub blocking_error: Option<StreamError>,
     /// When the next probe is due, if there is no `route` now.
     pub retry_time: Option<Instant>,
 }
@@ -47,13 +46,12 @@ impl RouteRequest<'_> {
     /// `is_reconnecting` is true for a guard whose link has just failed.
     pub(super) fn select_route(
         &self,
-        context: Context<'_>,
-        middles: &[&Relay],
-        exits: &[Relay],
+        candidates: &RouteCandidates<'_>,
+        health: &Health,
+        now: Instant,
         is_reconnecting: impl Fn(&Relay) -> bool,
     ) -> RouteSelection {
-        let Context { health, now, .. } = context;
-        let mut routes = self.list_routes(context, middles, exits);
+        let mut routes = Vec::from_iter(candidates.iter_routes());
         if routes.is_empty() {
             return StreamError::NoPath.into();
         }
@@ -61,10 +59,6 @@ impl RouteRequest<'_> {
             self.iter_shared_counts(route)
                 .all(|count| count <= self.max_shared_count)
         });
-        // Every standby would share a relay with a circuit that crosses both guards.
-        let is_guard =
-            |relay: &Relay| (context.guards.iter()).any(|guard| guard.identity == relay.identity);
-        let has_disjoint_routes = middles.iter().filter(|middle| !is_guard(middle)).count() >= 2;
         routes.sort_by_cached_key(|route| {
             let penalty = health.compute_penalty(route.iter_steps(), now);
             (
@@ -75,18 +69,18 @@ impl RouteRequest<'_> {
                 penalty,
                 self.failed_route
                     .map(|failed| route.count_shared_relays(failed)),
-                has_disjoint_routes && is_guard(route.get_relay(HopRole::Middle)),
+                candidates.has_avoidable_guard_as_middle(route),
             )
         });
-        let mut obstacle = routes
+        let mut blocking_error = routes
             .first()
-            .and_then(|route| find_obstacle(health, route, now));
-        if obstacle.is_some_and(StreamError::is_lack_of_capacity)
+            .and_then(|route| find_blocking_error(health, route, now));
+        if blocking_error.is_some_and(StreamError::is_lack_of_capacity)
             && let Some(route) = routes
                 .iter()
                 .find(|route| has_only_momentary_failures(health, route, now))
         {
-            obstacle = find_obstacle(health, route, now);
+            blocking_error = find_blocking_error(health, route, now);
         }
         routes.retain(|route| {
             route
@@ -99,38 +93,9 @@ impl RouteRequest<'_> {
                 .iter()
                 .find(|route| get_probe_time(route) <= Some(now))
                 .cloned(),
-            obstacle,
+            blocking_error,
             retry_time: routes.iter().filter_map(get_probe_time).min(),
         }
-    }
-
-    fn list_routes(&self, context: Context<'_>, middles: &[&Relay], exits: &[Relay]) -> Vec<Route> {
-        let endpoint = match self.far_end {
-            FarEnd::Exit(_) => None,
-            FarEnd::Endpoint(endpoint) => Some(endpoint),
-        };
-        let mut routes = Vec::new();
-        for &guard in context.guards {
-            for index in 0..middles.len() {
-                let middle = middles[(self.rotation + index) % middles.len()];
-                let exits = exits
-                    .iter()
-                    .filter(|exit| context.relays.can_join([guard, middle, exit]));
-                routes
-                    .extend(exits.map(|exit| Route::new([guard, middle, exit], endpoint.cloned())));
-            }
-        }
-        let (relays, direct_count) = (context.relays, routes.len());
-        let detours = self.detours.iter();
-        for detour in detours.filter_map(|detour| relays.get_relay(detour, Role::Middle)) {
-            for index in 0..direct_count {
-                let [guard, middle, exit] = DIRECT_ROLES.map(|role| routes[index].get_relay(role));
-                if relays.can_join([guard, middle, detour]) && relays.can_link(detour, exit) {
-                    routes.push(routes[index].with_detour(detour));
-                }
-            }
-        }
-        routes
     }
 
     /// A guard that delays a middle's handshake must not get another middle for it.
@@ -162,16 +127,16 @@ impl RouteRequest<'_> {
 }
 
 impl From<StreamError> for RouteSelection {
-    fn from(obstacle: StreamError) -> Self {
+    fn from(blocking_error: StreamError) -> Self {
         Self {
-            obstacle: Some(obstacle),
+            blocking_error: Some(blocking_error),
             ..Self::default()
         }
     }
 }
 
 /// Describes the latest failure along `route`.
-fn find_obstacle(health: &Health, route: &Route, now: Instant) -> Option<StreamError> {
+fn find_blocking_error(health: &Health, route: &Route, now: Instant) -> Option<StreamError> {
     let failures = route.iter_steps().filter_map(|step| {
         let penalty = health.compute_penalty([step].into_iter(), now);
         Some((step, penalty.latest_failure_time?))

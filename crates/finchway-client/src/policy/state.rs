@@ -18,12 +18,15 @@ use rand::seq::SliceRandom;
 
 use super::{
     blame::attribute_teardown,
+    circuit_breaker::Cause,
+    far_end_liveness::UnreachableReport,
     guard_sample::GuardSample,
     guards::{Guards, LinkState, Outage},
-    health::{Absence, Cause, ExitService, Health},
+    health::{ExitService, Health},
     path::{Context, Path, RecentMiddles},
     path_bias::PathBias,
     relays::Relays,
+    route_candidates::{ResumeReserves, RouteCandidates},
     routing::{RouteRequest, RouteSelection},
 };
 use crate::{
@@ -52,8 +55,7 @@ pub struct Policy {
     refusal_period: Option<Range<Instant>>,
     /// By far end.
     resume_refusal_times: HashMap<Identity, Instant>,
-    /// The members of [`Guards::iter_resume_reserves`] that a resume has needed.
-    used_reserves: Vec<Identity>,
+    resume_reserves: ResumeReserves,
 }
 
 impl Policy {
@@ -72,7 +74,7 @@ impl Policy {
             recent_middles: RecentMiddles::new(now),
             refusal_period: None,
             resume_refusal_times: HashMap::new(),
-            used_reserves: Vec::new(),
+            resume_reserves: ResumeReserves::default(),
         };
         policy.set_settings(settings);
         policy
@@ -248,77 +250,38 @@ impl Policy {
             Err(error) => return error.into(),
         };
         let (relays, health) = (&self.relays, &self.health);
-        let guards = &mut list_guards(&self.guards, relays, health, request.rotation, now);
+        let guards = list_guards(&self.guards, relays, health, request.rotation, now);
         if guards.is_empty() {
             return self.explain_missing_guard().into();
         }
-        if request.is_resume {
-            let can_serve = |guard: &Relay| {
-                let refusal = health.get_refusal(HopRole::Guard, guard.identity);
-                refusal.is_none_or(RefusalReason::is_momentary)
-                    && exits
-                        .iter()
-                        .any(|exit| relays.view.are_independent(guard, exit))
-            };
-            for reserve in self.guards.iter_resume_reserves(relays) {
-                if !guards.iter().copied().any(can_serve)
-                    && self.guards.is_working(&reserve.identity)
-                {
-                    guards.push(reserve);
-                    if !self.used_reserves.contains(&reserve.identity) {
-                        self.used_reserves.push(reserve.identity);
-                    }
-                }
-            }
-        }
-        let mut context = Context {
+        let context = Context {
             relays,
             health,
-            guards,
+            guards: &guards,
             now,
         };
-        let reserve;
-        // Only in a very small network is the one possible exit also the one working guard. Its
-        // streams would be lost with the other guard.
-        if exits
-            .iter()
-            .all(|exit| context.conflicts_with_all_guards(exit))
-            && self.guards.may_use_reserve(relays, request.is_resume)
-        {
-            reserve = self.guards.find_reserve(relays, |guard| {
-                relays.view.are_independent(guard, &exits[0])
-                    && self.guards.is_working(&guard.identity)
-                    && !health.is_failing(HopRole::Guard, guard.identity, now)
-            });
-            context.guards = reserve.as_slice();
-        }
-        let is_compatible = |middle: &RelayRecord| {
-            let mut guards = context.guards.iter();
-            guards.any(|guard| {
-                exits
-                    .iter()
-                    .any(|exit| relays.can_join([guard, middle, exit]))
-            })
+        let guards = (self.resume_reserves).select_guards(&self.guards, context, &exits, request);
+        let context = Context {
+            guards: &guards,
+            ..context
         };
-        let mut middles = path.update_middles(context, &mut self.recent_middles, is_compatible);
-        if request.is_resume {
-            middles.extend(path.iter_backup_middles(relays));
-        }
-        let selection = request.select_route(context, &middles, &exits, |guard| {
+        let candidates =
+            RouteCandidates::new(context, path, &mut self.recent_middles, &exits, request);
+        let selection = request.select_route(&candidates, health, now, |guard| {
             self.guards.get_link_state(&guard.identity) == Some(LinkState::Reconnecting)
         });
         let (_, far_end) = request.far_end.get_node();
         if request.is_resume
-            && selection.obstacle.is_some_and(|obstacle| {
-                obstacle.extends_resume_timeout()
+            && selection.blocking_error.is_some_and(|blocking_error| {
+                blocking_error.extends_resume_timeout()
                     || matches!(
-                        obstacle,
+                        blocking_error,
                         StreamError::Unreachable {
                             role: HopRole::Guard | HopRole::Middle
                         }
                     )
             })
-            && !health.is_unreachable(far_end, now)
+            && !health.get_liveness().is_unreachable(far_end, now)
         {
             self.resume_refusal_times.insert(far_end, now);
         }
@@ -458,10 +421,7 @@ impl Policy {
     pub fn update_active_guards(&mut self, now: Instant) -> (Vec<Relay>, Option<Outage>) {
         self.guards.remove_substitutes(&self.relays);
         self.guards.update_online_state(&self.relays, now);
-        let reserves = self.guards.iter_resume_reserves(&self.relays);
-        let reserves =
-            Vec::from_iter(reserves.filter(|guard| self.used_reserves.contains(&guard.identity)));
-        self.used_reserves = reserves.iter().map(|guard| guard.identity).collect();
+        let reserves = self.resume_reserves.list_used(&self.guards, &self.relays);
         let active_guards = self
             .guards
             .iter_active(&self.relays)
@@ -509,9 +469,15 @@ impl Policy {
     }
 
     /// Returns why `far_end` does not exist, if that was confirmed at or after `time`.
-    pub fn get_absence(&self, far_end: &FarEnd, time: Instant) -> Option<Absence> {
+    pub fn get_unreachable_report(
+        &self,
+        far_end: &FarEnd,
+        time: Instant,
+    ) -> Option<UnreachableReport> {
         let (role, identity) = far_end.get_node();
-        self.health.get_absence(role, identity, time)
+        self.health
+            .get_liveness()
+            .get_unreachable_report(role, identity, time)
     }
 
     /// Returns the latest series of refusals. Momentary ones do not count.

@@ -341,7 +341,7 @@ fn plan_build(tables: &mut Tables, id: GroupId, priority: Priority) {
     }
     let RouteSelection {
         route,
-        obstacle,
+        blocking_error: obstacle,
         retry_time,
     } = select_route(tables, id, priority);
     tables.get_group_mut(id).obstacle = obstacle;
@@ -395,7 +395,7 @@ fn leave_route_over_both_guards(tables: &mut Tables, id: GroupId) {
     request.avoided_routes = vec![&standby.route];
     request.max_shared_count = group.get_min_shared_count();
     let selection = tables.policy.select_route(&mut entry.path, &request, now);
-    if selection.route.is_some() && selection.obstacle.is_none() {
+    if selection.route.is_some() && selection.blocking_error.is_none() {
         let primary_id = primary.id;
         mark_obsolete(tables, id, |circuit| circuit.id == primary_id);
     }

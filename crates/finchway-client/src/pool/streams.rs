@@ -20,7 +20,7 @@ use crate::{
     backoff::compute_backoff,
     destination::Destination,
     error::StreamError,
-    policy::{Absence, ExitService},
+    policy::{ExitService, UnreachableReport},
     route::FarEnd,
 };
 
@@ -377,7 +377,9 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
             return Err(error);
         }
         if !has_circuit
-            && let Some(absence) = tables.policy.get_absence(&group.far_end, waiting_since)
+            && let Some(absence) = tables
+                .policy
+                .get_unreachable_report(&group.far_end, waiting_since)
         {
             check_absence(tables, stream, &group.far_end, absence)?;
         }
@@ -464,7 +466,7 @@ fn check_absence(
     tables: &Tables,
     stream: &Stream,
     far_end: &FarEnd,
-    absence: Absence,
+    absence: UnreachableReport,
 ) -> Result<(), StreamError> {
     // An exit's own firewall or name server answers sooner than the endpoint answers another exit.
     let is_unanimous = || {
