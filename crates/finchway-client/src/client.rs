@@ -148,7 +148,7 @@ impl ClientCore {
             guards: pool.list_guards(),
             circuits: pool.list_circuits(now),
             problem: pool
-                .get_obstacle()
+                .get_blocking_error()
                 .map(|error| services.describe_error(error)),
             latest_error: self
                 .0

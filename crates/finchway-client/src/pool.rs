@@ -4,17 +4,28 @@
 //! move between them together.
 
 mod build_budget;
+mod build_queue;
+mod build_set;
+mod builds;
+mod circuit_set;
 mod circuits;
 mod diagnostics;
 mod engine;
 mod event;
 mod fallback;
 mod group;
+mod group_table;
 mod links;
+mod path_table;
 mod paths;
+mod placement;
+mod rejections;
 mod shedding;
+mod state;
+mod stream;
+mod stream_deadline;
+mod stream_table;
 mod streams;
-mod tables;
 #[cfg(test)]
 mod tests;
 mod timers;

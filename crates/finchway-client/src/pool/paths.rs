@@ -1,26 +1,24 @@
 //! Maps isolation keys to paths, keeps spares ready, and expires both.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use finchway_directory::NetworkView;
 use finchway_protocol::frame::CircuitPurpose;
 
 use super::{
     event::{BuildOrder, Effect, IsolationKey},
-    group::{Build, Circuit, GroupId, GroupKind, PathId},
-    tables::Tables,
+    group::{GroupId, GroupKind, PathId},
+    state::State,
 };
 use crate::{
     destination::Destination,
     error::StreamError,
-    policy::Path,
+    policy::{Path, Policy},
     route::{ExitTarget, FarEnd, Hop},
 };
-
-/// Bounds for how long an exit can link the streams of one isolation key.
-const PATH_LIFETIME: Duration = Duration::from_mins(10);
-/// Beyond this the oldest path expires early.
-const MAX_PATH_COUNT: usize = 16_384;
 
 const MIN_SPARE_COUNT: usize = 2;
 const MAX_SPARE_COUNT: usize = 32;
@@ -37,81 +35,62 @@ pub const MIN_IDLE_COUNT: usize = 2;
 const MAX_IDLE_COUNT: usize = 32;
 
 /// Returns the path of `key`. A new key takes a spare's path if one suits `destination`.
-pub fn obtain_path(tables: &mut Tables, key: &IsolationKey, destination: &Destination) -> PathId {
-    expire_paths(tables);
-    if let Some(id) = tables.path_ids.get(key) {
-        return *id;
+pub fn obtain_path(state: &mut State, key: &IsolationKey, destination: &Destination) -> PathId {
+    expire_paths(state);
+    if let Some(id) = state.paths.find_path(key) {
+        return id;
     }
-    let now = tables.now;
-    let id = take_spare(tables, destination).unwrap_or_else(|| tables.insert_path(Path::new(now)));
-    tables.update_path(id, |entry| entry.has_key = true);
-    tables.path_ids.insert(key.clone(), id);
-    tables
-        .path_expiries
-        .push_back((now + PATH_LIFETIME, key.clone()));
-    // Spares come too late for a burst, and would take the slots for which other clients' streams wait.
-    if tables.path_demand_limit.try_charge_tokens(1.0, now) {
-        tables.path_demand.record_amount(1.0, now);
-    }
+    let now = state.now;
+    let id = take_spare(state, destination).unwrap_or_else(|| state.insert_path(Path::new(now)));
+    state.paths.assign_key(id, key.clone(), now);
     id
 }
 
 /// Returns why no spare can be added, if one is missing.
-pub fn add_spares(tables: &mut Tables) -> Result<(), StreamError> {
-    while tables.spare_groups.len() < get_spare_target(tables) {
-        let mut path = Path::new(tables.now);
-        let far_end = select_spare_exit(tables, &mut path)?;
-        let path_id = tables.insert_path(path);
-        let id = tables.insert_group(path_id, far_end, GroupKind::Spare);
-        tables.spare_groups.push(id);
-        tables.request_build(id);
+pub fn add_spares(state: &mut State) -> Result<(), StreamError> {
+    while state.groups.get_spares().len() < get_spare_target(state) {
+        let mut path = Path::new(state.now);
+        let far_end = select_spare_exit(&state.policy, &mut path, state.now)?;
+        let path_id = state.insert_path(path);
+        let id = state.insert_group(path_id, far_end, GroupKind::Spare);
+
+        state.request_build(id);
     }
     Ok(())
 }
 
 /// Gives a spare whose exit fails another one, and keeps its middles.
-pub fn replace_spare_exit(tables: &mut Tables, id: GroupId) {
-    let path_id = tables.groups[&id].path_id;
-    let Some(mut entry) = tables.paths.remove(&path_id) else {
-        return;
-    };
-    let far_end = select_spare_exit(tables, &mut entry.path);
-    tables.paths.insert(path_id, entry);
-    let group = tables.get_group_mut(id);
-    if let Ok(far_end) = far_end
+pub fn replace_spare_exit(state: &mut State, id: GroupId) {
+    let group = &mut state.groups[id];
+    if let Ok(far_end) =
+        select_spare_exit(&state.policy, &mut state.paths[group.path_id], state.now)
         && far_end != group.far_end
     {
         group.far_end = far_end;
-        for build in std::mem::take(&mut group.builds) {
-            tables.release_circuit(build.id);
-        }
+        state.cancel_builds(id);
     }
 }
 
 /// Keeps finished circuits, so that a wrong address in `current` interrupts no stream.
-pub fn replace_endpoint(tables: &mut Tables, previous: &Arc<Hop>, current: &Arc<Hop>) {
-    for stream in tables.streams.values_mut() {
+pub fn replace_endpoint(state: &mut State, previous: &Arc<Hop>, current: &Arc<Hop>) {
+    for stream in state.streams.iter_mut() {
         if matches!(&stream.destination, Destination::Endpoint(hop) if hop == previous) {
             stream.destination = Destination::Endpoint(current.clone());
         }
     }
-    let (far_end, now) = (FarEnd::Endpoint(previous.clone()), tables.now);
-    let groups = tables.groups.iter();
-    let ids = groups.filter_map(|(id, group)| (group.far_end == far_end).then_some(*id));
-    for id in Vec::from_iter(ids) {
-        let group = tables.get_group_mut(id);
+    let (far_end, now) = (FarEnd::Endpoint(previous.clone()), state.now);
+    for id in state.groups.list_ids(|group| group.far_end == far_end) {
+        let group = &mut state.groups[id];
         group.far_end = FarEnd::Endpoint(current.clone());
-        (group.failure_count, group.retry_time, group.obstacle) = (0, now, None);
-        for build in std::mem::take(&mut group.builds) {
-            tables.release_circuit(build.id);
-        }
-        tables.request_build(id);
+        group.builds.reset_backoff(now);
+        state.cancel_builds(id);
+        state.request_build(id);
     }
 }
 
 /// A resume at an unlisted exit needs its last listed key and addresses, however old the stream is.
-pub fn update_exit_records(tables: &mut Tables, view: &NetworkView) {
-    for group in tables.groups.values_mut() {
+pub fn update_exit_records(state: &mut State, view: &NetworkView) {
+    for group in state.groups.iter_mut() {
         if let FarEnd::Exit(exit) = &mut group.far_end
             && let Some(record) = view.get_relay(&exit.identity)
         {
@@ -120,81 +99,74 @@ pub fn update_exit_records(tables: &mut Tables, view: &NetworkView) {
     }
 }
 
-pub fn mark_idle(tables: &mut Tables, id: GroupId) {
-    let group = &tables.groups[&id];
-    if group.is_retired || (group.primary.is_none() && group.builds.is_empty()) {
-        return tables.remove_group(id);
+pub fn mark_idle(state: &mut State, id: GroupId) {
+    let group = &state.groups[id];
+    if group.is_retired() || (group.circuits.get_primary().is_none() && group.builds.is_empty()) {
+        return state.remove_group(id);
     }
-    tables.idle_groups.push((tables.now, id));
-    expire_idle_groups(tables);
-    if let Some(&(_, older_id)) = tables.idle_groups.iter().nth_back(MIN_IDLE_COUNT)
-        && let Some(standby) = tables.get_group_mut(older_id).standby.take()
+    state.groups.mark_idle(id, state.now);
+    expire_idle_groups(state);
+    if let Some(&(_, older_id)) = state.groups.get_idle().iter().nth_back(MIN_IDLE_COUNT)
+        && let Some(standby) = state.groups[older_id].circuits.take_standby()
     {
-        tables.release_circuit(standby.id);
+        state.release_circuit(standby.id);
     }
 }
 
-pub fn remove_expired(tables: &mut Tables) {
-    expire_paths(tables);
-    expire_idle_groups(tables);
-    // Spares without a circuit go first.
-    let groups = &tables.groups;
-    tables
-        .spare_groups
-        .sort_by_key(|id| groups[id].primary.is_none());
-    while let Some(&id) = tables.spare_groups.get(get_spare_target(tables)) {
-        tables.remove_group(id);
+pub fn remove_expired(state: &mut State) {
+    expire_paths(state);
+    expire_idle_groups(state);
+    state.groups.sort_spares();
+    while let Some(&id) = state.groups.get_spares().get(get_spare_target(state)) {
+        state.remove_group(id);
     }
 }
 
 /// Makes every later stream use a new path.
-pub fn retire_paths(tables: &mut Tables) {
-    while !tables.path_expiries.is_empty() {
-        expire_oldest_path(tables);
+pub fn retire_paths(state: &mut State) {
+    while let Some(id) = state.paths.get_oldest() {
+        retire_path(state, id);
     }
-    remove_spares(tables);
+    remove_spares(state);
 }
 
-pub fn remove_spares(tables: &mut Tables) {
-    while let Some(&id) = tables.spare_groups.last() {
-        tables.remove_group(id);
+pub fn remove_spares(state: &mut State) {
+    while let Some(&id) = state.groups.get_spares().last() {
+        state.remove_group(id);
     }
 }
 
 /// A finished spare is already admitted, so it serves even if its relays are now full.
-fn take_spare(tables: &mut Tables, destination: &Destination) -> Option<PathId> {
+fn take_spare(state: &mut State, destination: &Destination) -> Option<PathId> {
     let is_suitable = |id: &GroupId| {
-        let (_, exit) = tables.groups[id].far_end.get_node();
-        tables
+        let (_, exit) = state.groups[*id].far_end.get_node();
+        state
             .policy
             .accepts_spare_exit(exit, destination.get_exit_target())
     };
-    let spares = tables.spare_groups.iter().copied().filter(is_suitable);
-    let id = spares.min_by_key(|id| !tables.groups[id].has_sound_primary())?;
+    let spares = state
+        .groups
+        .get_spares()
+        .iter()
+        .copied()
+        .filter(is_suitable);
+    let id = spares.min_by_key(|id| !state.groups[*id].circuits.has_healthy_primary())?;
     if let Destination::Endpoint(endpoint) = destination {
-        let started_at = tables.now;
-        let (build_id, stall_timeout) = (tables.create_id(), tables.stall_timer.get_timeout());
-        let group = tables.get_group_mut(id);
-        let has_one_circuit = group.builds.is_empty() && group.standby.is_none();
+        let (build_id, stall_timeout) = (state.create_id(), state.stall_timer.get_timeout());
+        let group = &mut state.groups[id];
+        let has_one_circuit = group.builds.is_empty() && group.circuits.get_standby().is_none();
         // The exit of a circuit that has been probed may probe it too, and the receipt would reach the endpoint.
-        let is_unused = |circuit: &mut Circuit| circuit.is_sound() && circuit.round_trip.is_none();
-        let base = group
-            .primary
-            .take_if(|circuit| has_one_circuit && is_unused(circuit))?;
+        let primary = (group.circuits.get_primary()).filter(|circuit| {
+            has_one_circuit && circuit.is_healthy() && circuit.round_trip.is_none()
+        })?;
+        let base = group.circuits.remove_circuit(primary.id)?;
         let mut route = base.route;
         let hop_count = route.get_hop_count();
         route.endpoint = Some(endpoint.clone());
         group.far_end = FarEnd::Endpoint(endpoint.clone());
-        group.builds.push(Build {
-            id: build_id,
-            route: route.clone(),
-            started_at,
-            hop_count,
-            stalled_step: None,
-        });
-        tables.circuit_groups.remove(&base.id);
-        tables.circuit_groups.insert(build_id, id);
-        tables.effects.push_back(Effect::Build(BuildOrder {
+        state.groups.remove_owner(base.id);
+        (state.groups).insert_build(id, build_id, route.clone(), hop_count, state.now);
+        state.effects.push_back(Effect::Build(BuildOrder {
             id: build_id,
             route,
             purpose: CircuitPurpose::Normal,
@@ -203,19 +175,21 @@ fn take_spare(tables: &mut Tables, destination: &Destination) -> Option<PathId> 
             stall_timeout,
         }));
     }
-    tables.spare_groups.retain(|other_id| *other_id != id);
-    tables.idle_groups.push((tables.now, id));
-    let group = tables.get_group_mut(id);
+
+    state.groups.mark_idle(id, state.now);
+    let group = &mut state.groups[id];
     group.kind = GroupKind::General;
     Some(group.path_id)
 }
 
-fn select_spare_exit(tables: &Tables, path: &mut Path) -> Result<FarEnd, StreamError> {
+fn select_spare_exit(
+    policy: &Policy,
+    path: &mut Path,
+    now: Instant,
+) -> Result<FarEnd, StreamError> {
     let mut select_exit = |port| {
         let target = ExitTarget::new(None, port);
-        tables
-            .policy
-            .select_exit(path, target, &[], |_| false, tables.now)
+        policy.select_exit(path, target, &[], |_| false, now)
     };
     let [first_port, second_port] = SPARE_PORTS;
     select_exit(first_port)
@@ -223,35 +197,30 @@ fn select_spare_exit(tables: &Tables, path: &mut Path) -> Result<FarEnd, StreamE
         .map(FarEnd::Exit)
 }
 
-fn get_spare_target(tables: &Tables) -> usize {
-    let demand = tables.path_demand.get_rate(tables.now) * SPARE_SUPPLY_SECONDS;
+fn get_spare_target(state: &State) -> usize {
+    let demand = state.paths.get_demand(state.now) * SPARE_SUPPLY_SECONDS;
     (MIN_SPARE_COUNT + demand as usize).min(MAX_SPARE_COUNT)
 }
 
-fn expire_paths(tables: &mut Tables) {
-    while let Some((expiry_time, _)) = tables.path_expiries.front()
-        && (*expiry_time <= tables.now || tables.path_expiries.len() > MAX_PATH_COUNT)
-    {
-        expire_oldest_path(tables);
+fn expire_paths(state: &mut State) {
+    while let Some(id) = state.paths.get_expired(state.now) {
+        retire_path(state, id);
     }
 }
 
-/// The path's open streams keep its exit and its middles.
-fn expire_oldest_path(tables: &mut Tables) {
-    let key = tables.path_expiries.pop_front().map(|(_, key)| key);
-    let Some(id) = key.and_then(|key| tables.path_ids.remove(&key)) else {
-        return;
-    };
-    for group_id in tables.paths[&id].groups.clone() {
-        tables.retire_group(group_id);
+/// Retires the oldest path with a key, which is `id`. Its open streams keep its exit and its middles.
+fn retire_path(state: &mut State, id: PathId) {
+    for group_id in Vec::from_iter(state.groups.iter_path(id).map(|(group_id, _)| group_id)) {
+        state.retire_group(group_id);
     }
-    tables.update_path(id, |entry| entry.has_key = false);
+    state.paths.remove_oldest_key();
+    state.remove_unused_path(id);
 }
 
-fn expire_idle_groups(tables: &mut Tables) {
-    while let Some(&(idle_since, id)) = tables.idle_groups.first() {
-        let is_expired = tables.now - idle_since >= IDLE_TIMEOUT;
-        if tables.idle_groups.len()
+fn expire_idle_groups(state: &mut State) {
+    while let Some(&(idle_since, id)) = state.groups.get_idle().first() {
+        let is_expired = state.now - idle_since >= IDLE_TIMEOUT;
+        if state.groups.get_idle().len()
             <= if is_expired {
                 MIN_IDLE_COUNT
             } else {
@@ -260,6 +229,6 @@ fn expire_idle_groups(tables: &mut Tables) {
         {
             break;
         }
-        tables.remove_group(id);
+        state.remove_group(id);
     }
 }

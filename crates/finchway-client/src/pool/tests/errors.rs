@@ -219,7 +219,7 @@ fn timeout_names_what_is_missing() {
         simulation.set_offline(is_offline);
         let index = simulation.request_stream(0, 443);
         assert_fails(&mut simulation, index, 30.0, expected);
-        assert_eq!(simulation.pool.get_obstacle(), Some(expected));
+        assert_eq!(simulation.pool.get_blocking_error(), Some(expected));
     }
 }
 

@@ -1,0 +1,329 @@
+//! The finished circuits of one group: its primary and its standby, and the moves between them.
+
+use std::time::{Duration, Instant};
+
+use finchway_scheduler::TokenBucket;
+use finchway_transport::CircuitHealth;
+
+use super::{event::CircuitId, group::GroupKind};
+use crate::{
+    policy::Path,
+    route::Route,
+    status::{CircuitState, CircuitStatus, HopStatus},
+};
+
+/// Two circuits over the same three relays fail together.
+pub const MAX_SHARED_RELAY_COUNT: usize = 2;
+/// How long a former primary serves as the standby before a new one replaces it.
+const STANDBY_REPLACEMENT_DELAY: Duration = Duration::from_secs(60);
+
+/// Each move resends data. Without a limit, a congested far end would provoke ever more of them.
+const MOVE_BURST_SIZE: f64 = 2.0;
+const MOVES_PER_SECOND: f64 = 0.5;
+const MIN_RETURN_GAIN: Duration = Duration::from_millis(5);
+const MOVE_MARGIN: Duration = Duration::from_millis(100);
+
+pub struct CircuitSet {
+    primary: Option<Circuit>,
+    standby: Option<Circuit>,
+    move_limit: TokenBucket,
+    /// When the latest move is overdue, until the far end confirms it.
+    move_deadline: Option<Instant>,
+    /// A stall that ends before this time was not worth its move, so the return needs no reserve for another.
+    brief_stall_deadline: Instant,
+}
+
+pub struct Circuit {
+    pub id: CircuitId,
+    pub route: Route,
+    health: CircuitHealth,
+    pub round_trip: Option<Duration>,
+    /// A hop is shutting down, the guard is no longer in use, or two hops are no longer independent.
+    is_obsolete: bool,
+    /// The streams have left the circuit as slow. Until it recovers, they return only during a stall.
+    was_slow: bool,
+    /// When the circuit was last the primary. Relays may count it in full if it ever was.
+    active_at: Option<Instant>,
+    built_at: Instant,
+}
+
+/// A circuit's defects, the worst first. A lesser rank is a better circuit.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct CircuitRank {
+    is_stalled: bool,
+    is_obsolete: bool,
+    was_slow: bool,
+    has_detour: bool,
+}
+
+impl CircuitSet {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            primary: None,
+            standby: None,
+            move_limit: TokenBucket::new(MOVES_PER_SECOND, MOVE_BURST_SIZE, now),
+            move_deadline: None,
+            brief_stall_deadline: now,
+        }
+    }
+
+    pub fn get_primary(&self) -> Option<&Circuit> {
+        self.primary.as_ref()
+    }
+
+    pub fn get_standby(&self) -> Option<&Circuit> {
+        self.standby.as_ref()
+    }
+
+    /// Yields the primary first.
+    pub fn iter(&self) -> impl Iterator<Item = &Circuit> {
+        self.primary.iter().chain(&self.standby)
+    }
+
+    pub fn has_healthy_primary(&self) -> bool {
+        self.primary.as_ref().is_some_and(Circuit::is_healthy)
+    }
+
+    /// Returns whether the set has two circuits, and neither is obsolete.
+    pub fn is_complete(&self) -> bool {
+        self.iter().filter(|circuit| !circuit.is_obsolete).count() == 2
+    }
+
+    /// Returns whether the primary has a detour, and no standby.
+    pub fn needs_detour_standby(&self) -> bool {
+        self.standby.is_none() && self.primary.iter().any(Circuit::has_detour)
+    }
+
+    pub fn remove_circuit(&mut self, id: CircuitId) -> Option<Circuit> {
+        let mut slots = [&mut self.primary, &mut self.standby].into_iter();
+        slots.find_map(|slot| slot.take_if(|circuit| circuit.id == id))
+    }
+
+    pub fn take_standby(&mut self) -> Option<Circuit> {
+        self.standby.take()
+    }
+
+    /// Removes the obsolete circuits, and promotes the standby if it remains alone.
+    pub fn take_obsolete(&mut self) -> Vec<Circuit> {
+        let slots = [&mut self.primary, &mut self.standby].into_iter();
+        let circuits = slots.filter_map(|slot| slot.take_if(|circuit| circuit.is_obsolete));
+        let circuits = circuits.collect();
+        self.primary = self.primary.take().or_else(|| self.standby.take());
+        circuits
+    }
+
+    /// Returns whether `is_obsolete` is true for any circuit.
+    pub fn mark_obsolete(&mut self, is_obsolete: impl Fn(&Circuit) -> bool) -> bool {
+        let mut has_match = false;
+        for circuit in self.iter_mut().filter(|circuit| is_obsolete(circuit)) {
+            (circuit.is_obsolete, has_match) = (true, true);
+        }
+        has_match
+    }
+
+    pub fn record_round_trip(&mut self, id: CircuitId, round_trip: Duration) {
+        if let Some(circuit) = self.iter_mut().find(|circuit| circuit.id == id) {
+            circuit.round_trip = Some(round_trip);
+        }
+    }
+
+    /// Ranks a slow primary below its standby, if the limit of `path` admits the move.
+    pub fn record_health(
+        &mut self,
+        id: CircuitId,
+        health: CircuitHealth,
+        path: &mut Path,
+        now: Instant,
+    ) {
+        let is_primary = self.primary.iter().any(|primary| primary.id == id);
+        // Streams return to a circuit that has recovered only if they could leave it again.
+        let may_return = health == CircuitHealth::Responsive && path.has_slow_move(now);
+        if let Some(circuit) = self.iter_mut().find(|circuit| circuit.id == id) {
+            circuit.health = health;
+            circuit.was_slow &= !may_return;
+            circuit.was_slow |= health == CircuitHealth::Slow && !is_primary;
+        }
+        if let (Some(primary), Some(standby)) = (&mut self.primary, &mut self.standby)
+            && primary.health == CircuitHealth::Slow
+            && (standby.health == CircuitHealth::Responsive
+                || (is_primary && standby.health == CircuitHealth::Slow))
+            && standby.is_healthy()
+            && path.try_slow_move(now)
+        {
+            (primary.was_slow, standby.was_slow) = (true, false);
+        }
+    }
+
+    /// Records that the far end has confirmed the latest move.
+    pub fn confirm_move(&mut self) {
+        self.move_deadline = None;
+    }
+
+    fn iter_mut(&mut self) -> impl Iterator<Item = &mut Circuit> {
+        self.primary.iter_mut().chain(&mut self.standby)
+    }
+
+    /// Makes the best circuit the primary, and the one that is least likely to fail with it the
+    /// standby. Returns the remaining circuits. `kind` is that of the group.
+    pub fn rank_circuits(
+        &mut self,
+        new_circuit: Option<Circuit>,
+        kind: GroupKind,
+        now: Instant,
+    ) -> Vec<Circuit> {
+        if let Some(primary) = &mut self.primary {
+            primary.active_at = Some(now);
+        }
+        let previous_id = self.primary.as_ref().map(|primary| primary.id);
+        let circuits = [self.primary.take(), self.standby.take(), new_circuit];
+        let mut circuits: Vec<_> = circuits.into_iter().flatten().collect();
+        if circuits.is_empty() {
+            return circuits;
+        }
+        let may_move = previous_id.is_none() || self.move_limit.get_tokens(now) >= 1.0;
+        if may_move {
+            circuits.sort_by_key(Circuit::get_rank);
+        }
+        if may_move || now < self.brief_stall_deadline {
+            if previous_id.is_some_and(|id| id != circuits[0].id) {
+                self.move_limit.charge_tokens(1.0, now);
+                // A new circuit has no round-trip sample yet.
+                let round_trip = circuits.iter().find_map(|circuit| circuit.round_trip);
+                self.brief_stall_deadline = now + MOVE_MARGIN + 2 * round_trip.unwrap_or_default();
+                self.move_deadline = Some(self.brief_stall_deadline);
+            } else if let [primary, standby, ..] = &mut circuits[..]
+                && self
+                    .get_return_time(primary, standby, kind, now)
+                    .is_some_and(|time| time <= now)
+            {
+                self.move_deadline = None;
+                std::mem::swap(primary, standby);
+            }
+        }
+        let primary = self.primary.insert(circuits.remove(0));
+        circuits.sort_by_key(|circuit| {
+            (
+                circuit.get_rank(),
+                circuit.route.count_shared_relays(&primary.route),
+                !circuit.is_shorter_former_primary(primary),
+                circuit.active_at,
+            )
+        });
+        if circuits
+            .first()
+            .is_some_and(|best| !best.is_obsolete || !primary.is_healthy())
+        {
+            self.standby = Some(circuits.remove(0));
+        }
+        circuits
+    }
+
+    /// Returns when the streams may move, if only the rate limit keeps them from a better circuit.
+    pub fn get_move_time(&self, kind: GroupKind, now: Instant) -> Option<Instant> {
+        let (primary, standby) = (self.primary.as_ref()?, self.standby.as_ref()?);
+        let time = match standby.get_rank() < primary.get_rank() {
+            true => now,
+            false => self.get_return_time(primary, standby, kind, now)?,
+        };
+        Some(self.move_limit.compute_ready_time(1.0, now).max(time))
+    }
+
+    /// If the streams have left `standby` for a stall that is over, they return at once if it is
+    /// the shorter route, and otherwise when their move is overdue.
+    fn get_return_time(
+        &self,
+        primary: &Circuit,
+        standby: &Circuit,
+        kind: GroupKind,
+        now: Instant,
+    ) -> Option<Instant> {
+        if standby.active_at.is_none() || !standby.accepts_optional_move() {
+            return None;
+        }
+        (standby.is_shorter_former_primary(primary) && kind != GroupKind::Bulk)
+            .then_some(now)
+            .or(self.move_deadline)
+    }
+
+    /// Returns how many relays a new standby may share with the primary at `time`, or eventually.
+    pub fn get_max_shared_count(&self, time: Option<Instant>) -> Option<usize> {
+        let Some(shared_count) = self.count_shared_relays() else {
+            return Some(MAX_SHARED_RELAY_COUNT);
+        };
+        let is_replaceable = self
+            .get_replacement_time()
+            .is_some_and(|replacement_time| time.is_none_or(|time| time >= replacement_time));
+        let max_count = shared_count.checked_sub(usize::from(!is_replaceable))?;
+        Some(max_count.min(MAX_SHARED_RELAY_COUNT))
+    }
+
+    /// A standby with a detour counts as missing, so that the group keeps probing direct routes.
+    pub fn count_shared_relays(&self) -> Option<usize> {
+        let (primary, standby) = (self.primary.as_ref()?, self.standby.as_ref()?);
+        (!standby.has_detour()).then(|| primary.route.count_shared_relays(&standby.route))
+    }
+
+    /// Returns when an equal route replaces the standby, which relays count in full if it was active.
+    pub fn get_replacement_time(&self) -> Option<Instant> {
+        Some(self.standby.as_ref()?.active_at? + STANDBY_REPLACEMENT_DELAY)
+    }
+}
+
+impl Circuit {
+    pub fn new(id: CircuitId, route: Route, is_obsolete: bool, now: Instant) -> Self {
+        Self {
+            id,
+            route,
+            health: CircuitHealth::Responsive,
+            round_trip: None,
+            is_obsolete,
+            was_slow: false,
+            active_at: None,
+            built_at: now,
+        }
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.health != CircuitHealth::Stalled && !self.is_obsolete
+    }
+
+    /// Returns whether streams may move to the circuit although their own has not stalled.
+    pub fn accepts_optional_move(&self) -> bool {
+        self.is_healthy() && !self.was_slow
+    }
+
+    pub fn get_status(
+        &self,
+        state: CircuitState,
+        stream_count: usize,
+        now: Instant,
+    ) -> CircuitStatus {
+        let hops = (0..self.route.get_hop_count()).map(|position| self.route.get_hop(position));
+        CircuitStatus {
+            id: self.id,
+            state,
+            path: (hops.map(|hop| HopStatus::new(hop.identity, &hop.address))).collect(),
+            stream_count,
+            age_seconds: (now - self.built_at).as_secs(),
+        }
+    }
+
+    fn has_detour(&self) -> bool {
+        self.route.has_detour()
+    }
+
+    fn is_shorter_former_primary(&self, primary: &Self) -> bool {
+        let round_trips = primary.round_trip.zip(self.round_trip);
+        self.active_at.is_some()
+            && round_trips.is_some_and(|(current, previous)| previous + MIN_RETURN_GAIN < current)
+    }
+
+    fn get_rank(&self) -> CircuitRank {
+        CircuitRank {
+            is_stalled: self.health == CircuitHealth::Stalled,
+            is_obsolete: self.is_obsolete,
+            was_slow: self.was_slow,
+            has_detour: self.has_detour(),
+        }
+    }
+}
