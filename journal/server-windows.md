@@ -1,5 +1,7 @@
 # Opening a server's window by an exact amount
 
+[Leases](window-leases.md) have since replaced this design.
+
 ## Problem
 
 [The first design](ingress.md#servers-windows) read a server's socket in parts, and let each read open the window. What the kernel

@@ -201,3 +201,8 @@ Without load, a flight now counts for at most what it takes on an unmeasured lin
 **Test.** `a_first_flight_costs_a_slow_line_its_duration_only_under_load` uses a new function, so it could not run before. It fails, with a cost of 42 ms, if that function applies no cap.
 
 **Cost.** By calculation, such a flight delays other streams of an idle exit by 40 ms at 3 Mbit/s, and by 120 at 1. **Open:** a busy line keeps the old rule, because P3 applies there.
+
+## The mechanism was replaced
+
+Every connection now starts with a first flight, and only a surge withdraws it: see [window leases](../window-leases.md), which has the measurements.
+The tests above went with the rules that they covered. `simultaneous_replies_fit_their_windows_with_the_privilege` and its twin without the privilege check a real exit.

@@ -294,7 +294,6 @@ impl Engine {
         self.context
             .ingress
             .update_rates(&self.context.shared.uplink, self.context.now);
-        self.context.ingress.set_circuit_count(self.forwarder.len());
         self.links.send_announcements(&mut self.context);
         self.sessions
             .release_due_requests(&mut self.forwarder, &mut self.context);

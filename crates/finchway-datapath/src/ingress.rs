@@ -8,25 +8,25 @@
 //! | `source_limit` | Applies it to a source whose delay no other shares |
 //! | `division`, `share_trial` | Each source's share of that rate |
 //! | `link_rates` | Announces the shares to peers |
-//! | `server_windows`, `turn_pacer`, `cpu_shortage`, `request_queue` | Open servers' windows at the rate that links leave |
-//! | `stream_input`, `paced_stream`, `turn_limits`, `window_size`, `backlog_target`, `refill_timer`, `flight_timer`, `receive_buffer`, `initial_window`, `answer_window` | The window of one server |
+//! | `server_windows`, `budget`, `request_queue`, `answer_history`, `cpu_shortage` | Lease servers' windows at the rate that links leave |
+//! | `stream_input`, `flow`, `window_size`, `backlog_target`, `refill_timer`, `flight_timer`, `receive_buffer` | The window of one server |
 //!
 //! `journal/ingress.md` has the measurements behind the constants.
 
-mod answer_window;
+mod answer_history;
 mod arrivals;
 mod backlog_target;
+mod budget;
 mod cpu_shortage;
 mod disputed_delay;
 mod division;
 mod downlink;
 mod estimator;
 mod flight_timer;
-mod initial_window;
+mod flow;
 mod link_delay;
 mod link_rates;
 mod meter;
-mod paced_stream;
 mod queue_detector;
 mod queue_measurement;
 mod rate_probe;
@@ -40,21 +40,19 @@ mod source_limit;
 mod stream_input;
 #[cfg(test)]
 mod tests;
-mod turn_limits;
-mod turn_pacer;
 mod unshared_delay;
 mod window_size;
 
 use std::{
     mem,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use finchway_protocol::frame::Demand;
 use finchway_scheduler::{DecayingMaximum, MovingAverage, RateMeter, SchedulerKind};
 
-pub use self::{downlink::Downlink, initial_window::InitialWindow};
+pub use self::{downlink::Downlink, receive_buffer::InitialWindow};
 use self::{
     downlink::{Budget, REPORT_INTERVAL},
     link_rates::{Announcement, LinkRates},
@@ -97,9 +95,6 @@ pub(crate) struct Ingress {
     budget: Budget,
     links: LinkRates,
     pub servers: ServerWindows,
-    /// This worker's part of the downlink's counts.
-    circuit_count: usize,
-    stream_count: usize,
     server_limit: SourceLimit,
     /// Wire bytes that the downlink does not know of yet.
     unreported_bytes: f64,
@@ -123,8 +118,6 @@ impl Ingress {
             downlink,
             links: LinkRates::new(now),
             servers: ServerWindows::new(now),
-            circuit_count: 0,
-            stream_count: 0,
             server_limit: SourceLimit::default(),
             unreported_bytes: 0.0,
             input: RateMeter::new(meter::RATE_TIME_CONSTANT, now),
@@ -198,14 +191,6 @@ impl Ingress {
         self.record_unpaced_input((packet_count.div_ceil(2) * PACKET_HEADER_BYTES) as f64, now);
     }
 
-    /// Each circuit may open a stream, which leaves less for the initial windows of others.
-    pub fn set_circuit_count(&mut self, count: usize) {
-        let change = count.wrapping_sub(mem::replace(&mut self.circuit_count, count));
-        if change != 0 {
-            self.downlink.circuit_count.fetch_add(change, Relaxed);
-        }
-    }
-
     /// Starts to pace the window of a server behind the downlink.
     pub fn add_stream(
         &mut self,
@@ -218,8 +203,7 @@ impl Ingress {
             && let Ok(sample) = socket.read_tcp_info()
             && input.buffer.take_control(socket).is_ok()
         {
-            let window = self.downlink.reserve_bytes(input.buffer.get_size());
-            input.pacing = Some(self.servers.add_stream(key, window, &sample, now));
+            input.flow = Some(self.servers.add_stream(key, &sample, now));
         }
     }
 
@@ -297,11 +281,6 @@ impl Ingress {
         let link_rate = self.input.get_rate(now) - server_rate;
         let rate = rate.min(self.server_limit.get_limit() + link_rate);
         self.servers.set_rate(rate, &self.budget, now);
-        let windows = &mut self.servers.answer_windows;
-        let previous_count = mem::replace(&mut self.stream_count, windows.stream_count);
-        let change = self.stream_count.wrapping_sub(previous_count);
-        windows.other_stream_count =
-            self.downlink.stream_count.fetch_add(change, Relaxed) - previous_count;
     }
 
     fn divide_budget(&mut self, now: Instant) {
@@ -319,7 +298,7 @@ impl Ingress {
     fn record_unpaced_input(&mut self, wire_bytes: f64, now: Instant) {
         self.unreported_bytes += wire_bytes;
         self.input.record_amount(wire_bytes, now);
-        self.servers.charge_input(wire_bytes, now);
+        self.servers.budget.charge_input(wire_bytes, now);
     }
 }
 

@@ -37,6 +37,8 @@ pub trait SocketIo: Debug + Send + Sync {
     fn read_receive_buffer_size(&self) -> io::Result<usize>;
     /// Returns the bytes that wait to be read.
     fn count_unread_bytes(&self) -> usize;
+    /// Returns the part of the receive buffer that is in use, which includes the kernel's overhead.
+    fn count_receive_memory(&self) -> usize;
     /// Returns the written bytes, and the FIN, that the peer has not acknowledged, sent or not.
     fn count_unacknowledged_bytes(&self) -> io::Result<usize>;
     /// Returns whether no ACK has followed the latest keepalive or window probe. A reset is no ACK.
@@ -70,6 +72,8 @@ pub enum SocketOption {
     UrgentDataInline,
     /// Sends the ACK that TCP is delaying, if there is one.
     QuickAck,
+    /// Lets TCP delay its ACKs, also at the start of a connection.
+    DelayedAck,
     /// `SO_LINGER` with a timeout of zero.
     ResetOnClose(bool),
     /// Starts keepalive probes after this idle time, and repeats a lost one after a third of it.

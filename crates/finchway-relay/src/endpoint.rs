@@ -218,7 +218,7 @@ impl EndpointState {
             } else {
                 (
                     Pacing::Paced,
-                    self.server.data_path.get_downlink().reserve_window(),
+                    finchway_transport::InitialWindow::FirstFlight,
                 )
             };
         let pacer = self.pacer.clone();

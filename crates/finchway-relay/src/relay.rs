@@ -102,7 +102,6 @@ impl Relay {
 
         let exit_host = Arc::new(ExitHost::register_in(
             registry,
-            server.data_path.get_downlink().clone(),
             DestinationPacer::new(server.data_path.clone()),
         ));
         let state = Arc::new(RelayState {

@@ -9,12 +9,12 @@ use std::{
 };
 
 use finchway_datapath::{
-    Downlink, InitialWindow, SocketIo, SocketOption, Uplink,
+    InitialWindow, SocketIo, Uplink,
     testing::{Egress, ReceiveBuffer},
 };
 use finchway_scheduler::{SchedulerKind, Urgency, priority::Shard};
 
-use crate::{linux_socket::LinuxSocket, tcp_socket::connect_destination};
+use crate::{linux_socket::LinuxSocket, tcp_info::read_tcp_info, tcp_socket::connect_destination};
 
 /// Returns an exit's non-blocking socket, and the server's.
 async fn connect_pair(window: InitialWindow) -> (LinuxSocket, TcpStream) {
@@ -24,10 +24,6 @@ async fn connect_pair(window: InitialWindow) -> (LinuxSocket, TcpStream) {
         LinuxSocket(socket.unwrap().into_std().unwrap()),
         listener.accept().unwrap().0,
     )
-}
-
-fn reserve_window() -> InitialWindow {
-    Arc::new(Downlink::new(1, Instant::now())).reserve_window()
 }
 
 fn wait_until(mut is_done: impl FnMut() -> bool) {
@@ -60,7 +56,7 @@ fn fill_socket(egress: &mut Egress, socket: &LinuxSocket) -> usize {
 
 #[tokio::test]
 async fn stopped_reader_neither_floods_nor_freezes_the_socket() {
-    let (socket, mut receiver) = connect_pair(reserve_window()).await;
+    let (socket, mut receiver) = connect_pair(InitialWindow::FirstFlight).await;
     let (socket, now) = (Arc::new(socket), Instant::now());
     let mut egress = Egress::new(
         Arc::new(Uplink::new(SchedulerKind::Paced, None, now)),
@@ -92,7 +88,7 @@ async fn a_local_server_has_the_first_flight_of_plain_tcp() {
 
 /// Returns a socket whose server always has data, once the handshake's window is full.
 async fn connect_backlogged_socket() -> (LinuxSocket, ReceiveBuffer) {
-    let (socket, mut server) = connect_pair(reserve_window()).await;
+    let (socket, mut server) = connect_pair(InitialWindow::FirstFlight).await;
     thread::spawn(move || server.write_all(&vec![0; 8 << 20]));
     let mut buffer = ReceiveBuffer::default();
     buffer.take_control(&socket).unwrap();
@@ -102,52 +98,59 @@ async fn connect_backlogged_socket() -> (LinuxSocket, ReceiveBuffer) {
 
 fn wait_until_full(socket: &LinuxSocket, buffer: &mut ReceiveBuffer) {
     wait_until(|| {
-        buffer.count_arrivals(socket) == 0 && buffer.get_unread_bytes() >= buffer.get_size() / 2
+        thread::sleep(Duration::from_millis(2));
+        buffer.count_arrivals(socket) == 0 && buffer.get_unread_bytes() > buffer.get_open_bytes()
     });
 }
 
+/// Empties `buffer` so that its window opens by `byte_count`, and returns the bytes that then arrive.
+fn open_window(socket: &LinuxSocket, buffer: &mut ReceiveBuffer, byte_count: usize) -> usize {
+    buffer.prepare_opening(socket, byte_count, false).unwrap();
+    let mut output = vec![0; buffer.get_unread_bytes()];
+    buffer.read_bytes(socket, &mut output, false).unwrap();
+    wait_until_full(socket, buffer);
+    buffer.get_unread_bytes()
+}
+
 #[tokio::test]
-async fn a_read_opens_the_window_by_about_the_buffer_size() {
+async fn a_paced_server_has_a_first_flight_and_a_window_scale() {
+    let (socket, mut server) = connect_pair(InitialWindow::FirstFlight).await;
+    let mut buffer = ReceiveBuffer::default();
+    buffer.take_control(&socket).unwrap();
+    let sample = read_tcp_info(&server).unwrap();
+    assert!(sample.peer_window_bytes >= 16_384.max(10 * sample.mss));
+    buffer.widen_window(&socket, 500_000).unwrap();
+    server.write_all(&[0; 100_000]).unwrap();
+    wait_until(|| read_tcp_info(&server).unwrap().peer_window_bytes > 65_536);
+}
+
+#[tokio::test]
+async fn a_read_opens_the_window_by_about_the_requested_bytes() {
     let (socket, mut buffer) = connect_backlogged_socket().await;
-    let mut output = vec![0; 1 << 20];
-    let mut open_window = |size| {
-        buffer.set_size(&socket, size).unwrap();
-        buffer.read_bytes(&socket, &mut output, false).unwrap();
-        wait_until_full(&socket, &mut buffer);
-        buffer.get_unread_bytes()
-    };
-    for size in [42_240, 4224, 1408, 14_080] {
+    for size in [43_440, 4344, 1448, 14_480] {
         // The first bytes may still belong to the previous window.
-        let byte_counts = [(); 10].map(|()| open_window(size));
-        assert!(byte_counts[9] <= 2 * size + 1408, "{size}: {byte_counts:?}");
+        let byte_counts = [(); 10].map(|()| open_window(&socket, &mut buffer, size));
+        let expected = size / 2..=2 * size + 1448;
+        assert!(
+            expected.contains(&byte_counts[9]),
+            "{size}: {byte_counts:?}"
+        );
     }
 }
 
 #[tokio::test]
-async fn half_of_a_closed_window_is_announced_before_its_bytes_are_read() {
+async fn reads_do_not_autotune_the_buffer() {
     let (socket, mut buffer) = connect_backlogged_socket().await;
-    buffer.close_window(&socket).unwrap();
-    socket.set_option(SocketOption::QuickAck).unwrap();
-    let unread_bytes = buffer.get_unread_bytes();
-    buffer.announce_half_window(&socket, 65_536).unwrap();
-    wait_until(|| socket.count_unread_bytes() >= unread_bytes + 1408);
-}
-
-/// An exit without spare memory gives a stream turns in which it reads nothing.
-#[tokio::test]
-async fn turns_that_read_nothing_do_not_accumulate_half_windows() {
-    const WINDOW_BYTES: usize = 65_536;
-    let (socket, mut buffer) = connect_backlogged_socket().await;
-    let initial_bytes = buffer.get_unread_bytes();
-    for _ in 0..50 {
-        buffer.close_window(&socket).unwrap();
-        socket.set_option(SocketOption::QuickAck).unwrap();
-        buffer.announce_half_window(&socket, WINDOW_BYTES).unwrap();
-        buffer.set_size(&socket, WINDOW_BYTES).unwrap();
-        wait_until(|| buffer.count_arrivals(&socket) == 0);
+    let expected_size = socket.read_receive_buffer_size().unwrap();
+    let (mut output, mut total_bytes) = (vec![0; 1 << 20], 0);
+    while total_bytes < 4 << 20 {
+        total_bytes += buffer.count_arrivals(&socket);
+        let output = &mut output[..buffer.get_unread_bytes()];
+        if !output.is_empty() {
+            buffer.read_bytes(&socket, output, false).unwrap();
+        }
     }
-    let byte_count = buffer.get_unread_bytes() - initial_bytes;
-    assert!(byte_count <= 4 * WINDOW_BYTES, "{byte_count} bytes arrived");
+    assert_eq!(socket.read_receive_buffer_size().unwrap(), expected_size);
 }
 
 #[tokio::test]
@@ -165,56 +168,13 @@ async fn a_read_skips_the_bytes_that_a_peek_has_returned() {
     );
 }
 
-#[tokio::test]
-async fn an_ack_does_not_reopen_a_closed_window_whose_buffer_has_room() {
-    let (socket, mut server) = connect_pair(reserve_window()).await;
-    let mut buffer = ReceiveBuffer::default();
-    buffer.take_control(&socket).unwrap();
-    let window_bytes = buffer.get_size();
-    buffer.set_size(&socket, 10 * window_bytes).unwrap();
-    buffer.close_window(&socket).unwrap();
-    server.write_all(&vec![0; 2 * window_bytes]).unwrap();
-    let server = LinuxSocket(server);
-    wait_until(|| {
-        let sample = server.read_tcp_info().unwrap();
-        sample.unacked_segments == 0
-            && (sample.peer_window_bytes < sample.mss || sample.unsent_bytes == 0)
-    });
-    assert!(socket.count_unread_bytes() < window_bytes * 5 / 4);
-}
-
 /// A killed exit's sockets are closed in the same way, before the engine has set any option.
 #[tokio::test]
 async fn a_destination_is_reset_if_its_socket_closes_right_after_the_handshake() {
-    for window in [InitialWindow::default(), reserve_window()] {
+    for window in [InitialWindow::default(), InitialWindow::FirstFlight] {
         let (socket, mut server) = connect_pair(window).await;
         drop(socket);
         let result = server.read(&mut [0]).map_err(|error| error.kind());
         assert_eq!(result, Err(std::io::ErrorKind::ConnectionReset));
-    }
-}
-
-#[tokio::test]
-async fn a_pending_connection_to_a_silent_host_releases_its_window() {
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    // The classic BPF instruction `ret #0` drops every SYN.
-    let filter = [socket2::SockFilter::new(0x06, 0, 0, 0)];
-    socket2::SockRef::from(&listener)
-        .attach_filter(&filter)
-        .unwrap();
-    let downlink = Arc::new(Downlink::new(1, Instant::now()));
-    let window = downlink.reserve_window();
-    let expected_bytes = window.get_bytes();
-    assert!(downlink.reserve_window().get_bytes() < expected_bytes);
-    let release = async {
-        while downlink.reserve_window().get_bytes() < expected_bytes {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    };
-    tokio::select! {
-        result = connect_destination(listener.local_addr().unwrap(), None, window) => {
-            panic!("the window stayed reserved until {result:?}")
-        }
-        () = release => {}
     }
 }

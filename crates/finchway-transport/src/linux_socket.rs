@@ -61,6 +61,7 @@ impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
             SocketOption::NoDelay => socket.set_tcp_nodelay(true),
             SocketOption::UrgentDataInline => socket.set_out_of_band_inline(true),
             SocketOption::QuickAck => socket.set_tcp_quickack(true),
+            SocketOption::DelayedAck => socket.set_tcp_quickack(false),
             SocketOption::ResetOnClose(is_enabled) => {
                 socket.set_linger(is_enabled.then_some(Duration::ZERO))
             }
@@ -102,6 +103,10 @@ impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
 
     fn count_unread_bytes(&self) -> usize {
         rustix::io::ioctl_fionread(&self.0).unwrap_or(0) as usize
+    }
+
+    fn count_receive_memory(&self) -> usize {
+        tcp_info::read_receive_memory(self.0.as_fd()).unwrap_or(0)
     }
 
     fn has_unanswered_probe(&self) -> bool {

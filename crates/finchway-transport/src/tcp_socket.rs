@@ -52,19 +52,10 @@ pub async fn connect_destination(
     source: Option<IpAddr>,
     window: InitialWindow,
 ) -> io::Result<TcpStream> {
-    /// A silent host shrinks other streams' windows no longer. The data path reserves `window` again.
-    const WINDOW_RESERVATION_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(500);
-
     let socket = create_raw_socket(address)?;
     window.prepare_socket(&LinuxSocket(socket.as_fd()))?;
     let stream = start_connect(socket, address, source)?;
-    let result =
-        tokio::time::timeout(WINDOW_RESERVATION_TIMEOUT, wait_for_handshake(&stream)).await;
-    drop(window);
-    match result {
-        Ok(result) => result?,
-        Err(_) => wait_for_handshake(&stream).await?,
-    }
+    wait_for_handshake(&stream).await?;
     Ok(stream)
 }
 

@@ -6,14 +6,14 @@
 
 use std::time::{Duration, Instant};
 
-use super::{initial_window::BURST_WINDOW_BYTES, stream_input::STARVED_BYTES};
+use super::{receive_buffer::FIRST_WINDOW_BYTES, stream_input::STARVED_BYTES};
 use crate::memory::MemoryPressure;
 
 /// A stream is stalled once its backlog has kept it from taking input for this long.
 const STALL_DURATION: Duration = Duration::from_secs(3);
 
 /// The least windows replace a backlog of this size anyway.
-const ORDINARY_BACKLOG_BYTES: usize = 2 * BURST_WINDOW_BYTES;
+const ORDINARY_BACKLOG_BYTES: usize = 2 * FIRST_WINDOW_BYTES;
 
 /// In bytes per second. Linux wakes a writer when a third of its send buffer is free, which is by
 /// default up to 1.4 MB, or 35 s at this rate.

@@ -10,7 +10,7 @@ use std::{
 
 use finchway_scheduler::DecayingMaximum;
 
-use super::{NORMAL_LATENESS, initial_window::BURST_WINDOW_BYTES};
+use super::{NORMAL_LATENESS, receive_buffer::FIRST_WINDOW_BYTES};
 
 const LATENESS_TIME_CONSTANT: Duration = Duration::from_millis(500);
 
@@ -52,6 +52,6 @@ impl CpuShortage {
         if self.lateness.get_maximum(now) < MIN_LATENESS {
             return 0;
         }
-        ((rate * MIN_TURN_DURATION) as usize).min(BURST_WINDOW_BYTES)
+        ((rate * MIN_TURN_DURATION) as usize).min(FIRST_WINDOW_BYTES)
     }
 }

@@ -2,7 +2,6 @@
 
 use std::{
     mem,
-    sync::atomic::{AtomicBool, AtomicUsize},
     time::{Duration, Instant},
 };
 
@@ -50,8 +49,6 @@ pub(super) struct Budget {
     pub rate: f64,
     /// A queue has shown the downlink's rate, so links are limited too.
     pub is_measured: bool,
-    /// Half of `rate` is in use.
-    pub is_loaded: bool,
     pub arrival_rate: f64,
     /// The delay in seconds to which `rate` responds.
     pub shared_delay: f64,
@@ -64,16 +61,6 @@ pub(super) struct Budget {
 #[derive(Debug)]
 pub struct Downlink {
     state: Mutex<State>,
-    /// The sum of the initial windows that servers have not used yet.
-    pub(super) reserved_window_bytes: AtomicUsize,
-    /// The part of that sum whose streams have been idle since they opened.
-    pub(super) idle_window_bytes: AtomicUsize,
-    /// The latest server that has connected can send more than its initial congestion window in one write.
-    pub(super) has_near_server: AtomicBool,
-    /// Counts each circuit once for each of its links.
-    pub(super) circuit_count: AtomicUsize,
-    /// The streams whose windows are paced.
-    pub(super) stream_count: AtomicUsize,
 }
 
 #[derive(Debug)]
@@ -88,7 +75,6 @@ struct State {
     agreement: DelayAgreement,
     proven_rate: f64,
     dispute: DisputedDelay,
-    uplink_rate: f64,
 }
 
 impl Downlink {
@@ -105,13 +91,7 @@ impl Downlink {
                 agreement: DelayAgreement::default(),
                 proven_rate: 0.0,
                 dispute: DisputedDelay::default(),
-                uplink_rate: INITIAL_RATE,
             }),
-            reserved_window_bytes: AtomicUsize::new(0),
-            idle_window_bytes: AtomicUsize::new(0),
-            has_near_server: AtomicBool::new(false),
-            circuit_count: AtomicUsize::new(0),
-            stream_count: AtomicUsize::new(0),
         }
     }
 
@@ -126,7 +106,7 @@ impl Downlink {
     }
 
     pub(super) fn record_uplink(&self, uplink: &Uplink) {
-        let (rate, is_measured) = (uplink.get_rate() as f64, uplink.has_filled_link());
+        let rate = uplink.get_rate() as f64;
         let uplink_capacity = uplink.get_capacity();
         let mut state = self.state.lock();
         state.estimator.uplink_capacity = uplink_capacity.map_or(f64::INFINITY, |rate| rate as f64);
@@ -134,21 +114,6 @@ impl Downlink {
         // on a slow line.
         let capacity = rate / 2.0 - INITIAL_RATE;
         state.estimator.assume_capacity(capacity);
-        state.uplink_rate = if is_measured {
-            rate
-        } else {
-            capacity.max(INITIAL_RATE)
-        };
-    }
-
-    /// Returns the measured rate. Until there is one, the uplink's rate or a higher past input is the best guess.
-    pub(super) fn guess_rate(&self) -> f64 {
-        let state = self.state.lock();
-        if state.estimator.is_measured() {
-            state.get_limit()
-        } else {
-            state.uplink_rate.max(state.proven_rate)
-        }
     }
 
     /// Takes a worker's `wire_bytes` of input since its previous report, and its current `samples`.
@@ -251,7 +216,6 @@ impl State {
         Budget {
             rate,
             is_measured: self.estimator.is_measured(),
-            is_loaded: arrival_rate > rate / 2.0,
             arrival_rate,
             shared_delay: self.shared_delay,
             unrefuted_delay: self.unrefuted_delay,

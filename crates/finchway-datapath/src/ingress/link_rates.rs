@@ -9,9 +9,9 @@ use super::{
     SATURATED_FRACTION, URGENT_CHANGE,
     division::{Claim, LinkClaim},
     downlink::{Budget, DelaySample},
-    initial_window::BURST_WINDOW_BYTES,
     link_delay::LinkDelay,
     meter::{SourceMeter, Transfer},
+    receive_buffer::FIRST_WINDOW_BYTES,
     share_trial::ShareTrial,
     source_limit::SourceLimit,
     unshared_delay::HistoryMeter,
@@ -289,7 +289,7 @@ impl LinkInput {
         }
         self.announced_rate = rate;
         // A small object need not wait for its link's share, and a fast downlink absorbs large writes.
-        let idle_bytes = BURST_WINDOW_BYTES
+        let idle_bytes = FIRST_WINDOW_BYTES
             .min((budget.rate.min(self.limit.get_limit()) * IDLE_BURST_DURATION) as usize);
         let burst_bytes =
             ((budget.rate * BURST_DURATION) as usize).max(usize::from(!self.has_bulk) * idle_bytes);
@@ -321,7 +321,6 @@ mod tests {
     const BUDGET: Budget = Budget {
         rate: 1e6,
         is_measured: true,
-        is_loaded: true,
         arrival_rate: 1e6,
         shared_delay: 0.0,
         low_rate_gain: 1.0,

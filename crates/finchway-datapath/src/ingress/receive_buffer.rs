@@ -1,63 +1,128 @@
-//! The kernel receive buffer of a stream's socket, as a window that opens only on request.
+//! The kernel receive buffer of a stream's socket, as a window that only reads reopen.
 //!
-//! A server obeys no credit: it fills whatever window it is offered at once. So the data path sizes
-//! the buffer itself, in place of the kernel's autotuning. See `journal/destination-windows.md`.
+//! A server obeys no credit: it fills whatever window it is offered at once. So the buffer is locked
+//! against autotuning, and the data path sizes it. This module has all that depends on how Linux does
+//! that. Its two units are *bytes* of payload, and the *memory* that Linux charges for them.
 
 use std::io;
 
+use super::SEGMENT_PAYLOAD_BYTES;
 use crate::socket::{SocketIo, SocketOption};
 
-/// The kernel rounds each advertised window up to this unit, a window scale of 7.
+/// A server's initial congestion window.
+pub(super) const FIRST_FLIGHT_BYTES: usize = 10 * SEGMENT_PAYLOAD_BYTES;
+
+/// The window of every new connection, and of every request outside a surge. It admits a first flight,
+/// and a low-rate burst of 16 KiB with a segment to spare.
+pub(super) const FIRST_WINDOW_BYTES: usize = 18_000;
+
+/// What that window admits without a read. Merged segments take half of the memory that Linux has set
+/// aside, so the ACKs of a first flight release a second one.
+pub(super) const MAX_FIRST_ANSWER_BYTES: usize = 2 * FIRST_WINDOW_BYTES;
+
+/// What Linux offers by default.
+pub(super) const DEFAULT_WINDOW_BYTES: usize = 64 * 1024;
+
+/// Linux rounds each advertised window to this unit, a window scale of 7.
 pub(super) const WINDOW_UNIT_BYTES: usize = 128;
 
-/// The payload of a server's segments. Windows are multiples of it, and so leave no fragments.
-pub(super) const SEGMENT_BYTES: usize = 11 * WINDOW_UNIT_BYTES;
+/// Selects the window scale. With a coarser one, rounding overflows a small buffer.
+pub(super) const MAX_WINDOW_BYTES: usize = u16::MAX as usize * WINDOW_UNIT_BYTES;
 
-/// With a window of three segments, each step is under half a segment.
-const HALF_WINDOW_STEP_COUNT: usize = 7;
+/// The least window that admits a full segment. A server sends less than that only on its persist timer.
+pub(super) const MIN_WINDOW_BYTES: usize =
+    SEGMENT_PAYLOAD_BYTES.next_multiple_of(WINDOW_UNIT_BYTES);
 
-/// Peeking passes bytes on and keeps the window closed. Consuming them opens it by any amount.
-#[derive(Debug, Default)]
+/// The window per byte of free memory until Linux has measured its overhead, and always before 6.6.
+const DEFAULT_WINDOW_RATIO: f64 = 0.5;
+
+const MIN_MEMORY: usize = 2 * MIN_WINDOW_BYTES;
+
+const TIMESTAMP_OPTION_BYTES: usize = 12;
+
+/// The window that a destination is offered in the TCP handshake.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum InitialWindow {
+    /// For a destination that is not behind the downlink.
+    #[default]
+    KernelDefault,
+    /// For a destination whose window the data path will pace.
+    FirstFlight,
+}
+
+impl InitialWindow {
+    /// Configures a `socket` that is about to connect to a destination.
+    pub fn prepare_socket(self, socket: &dyn SocketIo) -> io::Result<()> {
+        // A crash right after the handshake must not look like an empty request.
+        socket.set_option(SocketOption::ResetOnClose(true))?;
+        // Before Linux 5.15, a buffer whose size has been set cannot be unlocked.
+        if self == Self::KernelDefault
+            || (socket.set_option(SocketOption::ReceiveBufferLock(false))).is_err()
+        {
+            return Ok(());
+        }
+        [
+            SocketOption::MaxSegmentSize(SEGMENT_PAYLOAD_BYTES + TIMESTAMP_OPTION_BYTES),
+            SocketOption::ReceiveBufferSize(0),
+            // A buffer that is locked during `connect` gets no window scale.
+            SocketOption::ReceiveBufferLock(false),
+            SocketOption::ReceiveLowWater(FIRST_WINDOW_BYTES),
+            SocketOption::ReceiveLowWater(1),
+            SocketOption::WindowClamp(MAX_WINDOW_BYTES),
+        ]
+        .into_iter()
+        .try_for_each(|option| socket.set_option(option))
+    }
+}
+
+/// Peeking passes bytes on and keeps the window closed. Reading them opens it by any amount.
+#[derive(Debug)]
 pub struct ReceiveBuffer {
-    /// The payload that the buffer holds when it is full.
-    size: usize,
-    /// Otherwise the kernel autotunes the buffer, and `size` means nothing.
-    is_controlled: bool,
-    /// Reads do not autotune the buffer, although it is not controlled.
+    /// The kernel's `sk_rcvbuf`, or 0 while the kernel sizes the buffer.
+    total_memory: usize,
+    /// The part of `total_memory` that the unread bytes take.
+    used_memory: usize,
+    /// The window that the kernel advertises per byte of free memory.
+    window_ratio: f64,
+    /// An opening has measured that ratio. The first full segment may have changed it.
+    is_ratio_known: bool,
+    /// The kernel does not enlarge the buffer, although the data path does not size it.
     is_growth_stopped: bool,
     /// The buffer has been locked for good, by a kernel that cannot unlock it.
     is_size_fixed: bool,
-    /// The kernel measures its overhead per byte on the first full segment.
-    is_overhead_known: bool,
-    /// The payload for which the kernel's buffer is sized, unless the kernel may have changed that.
-    kernel_size: Option<usize>,
-    /// An estimate of the largest window that the kernel will advertise, its `rcv_ssthresh`. Only data
-    /// that finds more room than that in the buffer raises it.
-    max_window_bytes: usize,
-    /// The window has been opened beyond bytes that no read has consumed yet.
-    is_half_window_announced: bool,
     unread_bytes: usize,
     /// The first part of `unread_bytes`, which has been passed on.
     peeked_bytes: usize,
 }
 
-impl ReceiveBuffer {
-    /// Ends autotuning, and keeps the first ACKs from extending the handshake's window. Fails without
-    /// an effect before Linux 5.15.
-    pub fn take_control(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
-        socket.set_option(SocketOption::ReceiveBufferLock(false))?;
-        if std::mem::replace(&mut self.is_controlled, true) {
-            return Ok(());
+impl Default for ReceiveBuffer {
+    fn default() -> Self {
+        Self {
+            total_memory: 0,
+            used_memory: 0,
+            window_ratio: DEFAULT_WINDOW_RATIO,
+            is_ratio_known: false,
+            is_growth_stopped: false,
+            is_size_fixed: false,
+            unread_bytes: 0,
+            peeked_bytes: 0,
         }
-        // Until data arrives, Linux reserves half of a buffer for its overhead.
-        let size = socket.read_receive_buffer_size()? / 2;
-        self.size = (size - size % SEGMENT_BYTES).max(size.min(SEGMENT_BYTES));
-        self.max_window_bytes = self.size;
-        socket.set_option(SocketOption::ReceiveBufferSize(self.size * 3 / 4))?;
-        socket.set_option(SocketOption::ReceiveBufferLock(false))
+    }
+}
+
+impl ReceiveBuffer {
+    /// Ends autotuning. Fails without an effect before Linux 5.15.
+    pub fn take_control(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
+        self.lock_size(socket)?;
+        self.total_memory = socket.read_receive_buffer_size()?;
+        Ok(())
     }
 
-    /// Keeps reads from enlarging a buffer that the kernel sizes, or allows that again.
+    pub fn is_controlled(&self) -> bool {
+        self.total_memory > 0
+    }
+
+    /// Keeps the kernel from enlarging a buffer that it sizes, or allows that again.
     pub fn stop_growth(&mut self, socket: &dyn SocketIo, is_stopped: bool) {
         if is_stopped == self.is_growth_stopped || self.is_size_fixed {
             return;
@@ -71,10 +136,6 @@ impl ReceiveBuffer {
         }
     }
 
-    pub fn get_size(&self) -> usize {
-        self.size
-    }
-
     pub fn get_unread_bytes(&self) -> usize {
         self.unread_bytes
     }
@@ -84,111 +145,114 @@ impl ReceiveBuffer {
         self.unread_bytes - self.peeked_bytes
     }
 
-    /// Returns the bytes that the peer may still send.
+    /// Returns the advertised window.
     pub fn get_open_bytes(&self) -> usize {
-        self.size.saturating_sub(self.unread_bytes)
+        usize::from(!self.is_full()) * self.to_window_bytes(self.get_free_memory())
     }
 
-    pub fn get_max_window_bytes(&self) -> usize {
-        self.max_window_bytes
+    /// Returns whether the unread bytes may have ended only because the advertised window did.
+    pub fn has_reached_edge(&self) -> bool {
+        self.is_full()
+            || self.unread_bytes + SEGMENT_PAYLOAD_BYTES > self.to_window_bytes(self.total_memory)
     }
 
-    /// Returns the part of the open bytes that the kernel may have advertised.
-    pub fn predict_window(&self) -> usize {
-        self.get_open_bytes().min(self.max_window_bytes)
+    /// Returns the most that the peer can send without a read: its segments may have no overhead, and
+    /// each ACK then extends the window.
+    pub fn get_max_open_bytes(&self) -> usize {
+        self.get_free_memory()
     }
 
-    /// Returns the least size with which the kernel comes to advertise `window_bytes` at once.
-    pub fn compute_min_size(&self, window_bytes: usize) -> usize {
-        if window_bytes < self.max_window_bytes + SEGMENT_BYTES / 2 {
-            window_bytes
-        } else {
-            window_bytes + self.max_window_bytes
-        }
+    /// Returns the buffer's free memory beyond that of [`FIRST_WINDOW_BYTES`].
+    pub fn get_leased_memory(&self) -> usize {
+        (self.total_memory).saturating_sub((2 * FIRST_WINDOW_BYTES).max(self.used_memory))
+    }
+
+    /// Returns whether the kernel has too little memory left to advertise another segment.
+    pub fn is_full(&self) -> bool {
+        let free_memory = self.get_free_memory();
+        self.unread_bytes > 0
+            && (self.to_window_bytes(free_memory) < SEGMENT_PAYLOAD_BYTES
+                || free_memory < self.total_memory / 16)
     }
 
     /// Returns the bytes that have arrived since the previous call.
     pub fn count_arrivals(&mut self, socket: &dyn SocketIo) -> usize {
-        let new_bytes = socket
-            .count_unread_bytes()
-            .saturating_sub(self.unread_bytes);
-        let free_bytes = self.get_open_bytes().saturating_sub(SEGMENT_BYTES);
-        self.max_window_bytes =
-            free_bytes.clamp(self.max_window_bytes, self.max_window_bytes + 2 * new_bytes);
+        let new_bytes = (socket.count_unread_bytes()).saturating_sub(self.unread_bytes);
         self.unread_bytes += new_bytes;
-        if self.is_controlled
-            && new_bytes >= SEGMENT_BYTES
-            && !std::mem::replace(&mut self.is_overhead_known, true)
-        {
-            self.kernel_size = None;
-            // The next turn repeats a call that fails.
-            let _ = self.set_size(socket, self.size);
-        }
-        if self.unread_bytes >= self.size + SEGMENT_BYTES
-            || (new_bytes > 0 && self.kernel_size == Some(0))
-        {
-            // An overflow enlarges the buffer.
-            self.kernel_size = None;
+        if new_bytes > 0 && self.is_controlled() {
+            self.used_memory = socket.count_receive_memory();
         }
         new_bytes
     }
 
-    /// Takes effect on the window with the next read or arrival.
-    pub fn set_size(&mut self, socket: &dyn SocketIo, size: usize) -> io::Result<()> {
-        if self
-            .kernel_size
-            .is_none_or(|kernel_size| size < kernel_size)
-        {
-            socket.set_option(SocketOption::ReceiveBufferSize(size / 2))?;
-            socket.set_option(SocketOption::ReceiveBufferLock(false))?;
+    /// Sizes the buffer so that reading all of it opens the window by about `byte_count` bytes. Returns
+    /// the bytes that this admits in the end. ACKs add to it if segments take less memory than the kernel assumes.
+    ///
+    /// The free memory never falls, because the kernel has advertised it, and would drop the segments.
+    pub fn prepare_opening(
+        &mut self,
+        socket: &dyn SocketIo,
+        byte_count: usize,
+        is_arriving: bool,
+    ) -> io::Result<usize> {
+        let open_bytes = self.get_open_bytes();
+        let window_bytes = open_bytes + byte_count;
+        // The free memory of a full buffer is too little to be used, but not once more is added.
+        let (kept_memory, spent_memory) = if self.is_full() {
+            (0, self.total_memory)
+        } else {
+            (self.get_free_memory(), self.used_memory)
+        };
+        let payload_ratio = self.unread_bytes as f64 / spent_memory.max(1) as f64;
+        let capacity_bytes = self.to_window_bytes(self.total_memory);
+        let mut needs_growth = window_bytes > capacity_bytes + WINDOW_UNIT_BYTES;
+        if window_bytes + WINDOW_UNIT_BYTES < capacity_bytes || !self.is_ratio_known {
+            // Since Linux 7.1, a smaller buffer also lowers the largest window that the kernel will
+            // advertise. So it passes through less than its new size only to measure the ratio.
+            let ratio = if self.is_ratio_known {
+                self.window_ratio
+            } else {
+                1.0
+            };
+            let memory = ((window_bytes as f64 / ratio) as usize)
+                .max(self.get_free_memory())
+                // Until the read, the kernel drops what arrives at a buffer that is smaller than its content.
+                .max(usize::from(is_arriving && !self.is_full()) * self.used_memory)
+                .max(MIN_MEMORY);
+            if memory + WINDOW_UNIT_BYTES < self.total_memory {
+                // Linux doubles the value, after it has applied `rmem_max`.
+                socket.set_option(SocketOption::ReceiveBufferSize(memory.div_ceil(2)))?;
+                self.total_memory = socket.read_receive_buffer_size()?;
+                needs_growth = self.total_memory < memory || !self.is_ratio_known;
+            }
         }
-        if self.kernel_size != Some(size) {
-            // This enlarges the buffer by the kernel's own measure of its overhead, and up to
-            // `tcp_rmem`. The limit of `SO_RCVBUF` is by default too small for a distant peer.
-            socket.set_option(SocketOption::ReceiveLowWater(
-                size.saturating_sub(WINDOW_UNIT_BYTES / 2),
-            ))?;
-            socket.set_option(SocketOption::ReceiveLowWater(1))?;
+        if needs_growth {
+            self.is_ratio_known |= self.raise_capacity(socket, window_bytes)?;
         }
-        (self.size, self.kernel_size) = (size, Some(size));
-        Ok(())
+        let new_memory = self.total_memory.saturating_sub(kept_memory);
+        Ok((new_memory as f64 * payload_ratio.max(self.window_ratio).min(1.0)) as usize)
     }
 
-    /// Keeps ACKs from reopening a used window until [`Self::set_size`]. Merged segments take less
-    /// memory than the kernel has assumed, and it would offer the difference: 80% more on Linux 6.1.
-    pub fn close_window(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
-        self.kernel_size = Some(0);
-        socket.set_option(SocketOption::ReceiveBufferSize(0))?;
-        socket.set_option(SocketOption::ReceiveBufferLock(false))
-    }
-
-    /// Announces up to half of `size` on a window that [`Self::close_window`] has closed. Linux announces
-    /// the rest as a doubling, so the server resumes even if one of the two updates is lost.
-    ///
-    /// The memory that the unread bytes take is unknown, so the buffer grows in steps. The first peek
-    /// that finds room for a segment sends the update.
-    ///
-    /// Does nothing until a read has emptied the buffer since the previous announcement. A turn without
-    /// spare memory leaves bytes unread, and each announcement would add to them.
-    pub fn announce_half_window(&mut self, socket: &dyn SocketIo, size: usize) -> io::Result<()> {
-        if self.kernel_size != Some(0)
-            || std::mem::replace(&mut self.is_half_window_announced, true)
-        {
-            return Ok(());
-        }
-        let min_size = self.unread_bytes / 2;
-        let range_bytes = (min_size + size / 2).saturating_sub(2 * WINDOW_UNIT_BYTES);
-        for step_index in 1..=HALF_WINDOW_STEP_COUNT {
-            self.set_size(
+    /// Makes the next segment advertise at least `window_bytes`.
+    pub fn widen_window(&mut self, socket: &dyn SocketIo, window_bytes: usize) -> io::Result<()> {
+        // The ratio may have fallen since it was measured.
+        if self.get_free_memory() < 2 * window_bytes {
+            self.raise_capacity(
                 socket,
-                min_size + range_bytes * step_index / HALF_WINDOW_STEP_COUNT,
+                self.to_window_bytes(self.used_memory) + window_bytes,
             )?;
-            socket.set_option(SocketOption::ReceiveBufferLock(true))?;
-            let result = socket.peek(&mut [0]);
-            socket.set_option(SocketOption::ReceiveBufferLock(false))?;
-            result?;
         }
         Ok(())
+    }
+
+    /// Makes the next segment advertise `window_bytes`. The buffer must be empty, and the kernel must
+    /// have forgotten any larger window: see [`SocketIo::start_window_withdrawal`].
+    pub fn narrow_window(&mut self, socket: &dyn SocketIo, window_bytes: usize) -> io::Result<()> {
+        socket.set_option(SocketOption::ReceiveBufferSize(window_bytes / 2))?;
+        self.total_memory = socket.read_receive_buffer_size()?;
+        self.raise_capacity(socket, window_bytes)?;
+        // Each ACK rounds a window up, and the server would send that remainder on its persist timer.
+        socket.set_option(SocketOption::DelayedAck)
     }
 
     /// Reads into `buffer`, and returns the bytes that no peek has returned, or `None` at the end of
@@ -199,10 +263,9 @@ impl ReceiveBuffer {
         buffer: &'a mut [u8],
         is_peek: bool,
     ) -> io::Result<Option<&'a [u8]>> {
-        // Any read autotunes an unlocked buffer. But the kernel drops the segments that overflow a
-        // locked one, and their sender then backs off for seconds.
-        let is_locked = self.is_controlled || (self.is_growth_stopped && !self.is_size_fixed);
-        if is_locked {
+        // Any read autotunes an unlocked buffer. Between reads, that one absorbs an overflow.
+        let needs_lock = self.is_growth_stopped && !self.is_size_fixed && !self.is_controlled();
+        if needs_lock {
             socket.set_option(SocketOption::ReceiveBufferLock(true))?;
         }
         let result = if is_peek {
@@ -210,7 +273,7 @@ impl ReceiveBuffer {
         } else {
             socket.read(buffer)
         };
-        if is_locked {
+        if needs_lock {
             socket.set_option(SocketOption::ReceiveBufferLock(false))?;
         }
         let byte_count = result?;
@@ -220,9 +283,45 @@ impl ReceiveBuffer {
         } else {
             self.peeked_bytes -= old_bytes;
             self.unread_bytes = self.unread_bytes.saturating_sub(byte_count);
-            self.is_half_window_announced &= self.unread_bytes > 0;
+            self.used_memory = match self.unread_bytes {
+                0 => 0,
+                _ => self.used_memory.saturating_sub(byte_count),
+            };
         }
         Ok((byte_count > 0).then_some(&buffer[old_bytes..byte_count]))
+    }
+
+    fn get_free_memory(&self) -> usize {
+        self.total_memory.saturating_sub(self.used_memory)
+    }
+
+    fn to_window_bytes(&self, memory: usize) -> usize {
+        (memory as f64 * self.window_ratio).round() as usize
+    }
+
+    /// Enlarges the buffer until it has a window of `capacity_bytes` when it is empty, and returns whether
+    /// it has grown. `SO_RCVLOWAT` does that up to `tcp_rmem`, whereas the default `rmem_max` is too
+    /// small for a distant server.
+    fn raise_capacity(&mut self, socket: &dyn SocketIo, capacity_bytes: usize) -> io::Result<bool> {
+        let previous_memory = self.total_memory;
+        socket.set_option(SocketOption::ReceiveBufferLock(false))?;
+        socket.set_option(SocketOption::ReceiveLowWater(capacity_bytes))?;
+        socket.set_option(SocketOption::ReceiveLowWater(1))?;
+        self.take_control(socket)?;
+        let (ratio, has_grown) = (
+            capacity_bytes as f64 / self.total_memory as f64,
+            self.total_memory > previous_memory,
+        );
+        if has_grown || ratio > self.window_ratio {
+            self.window_ratio = ratio.min(1.0);
+        }
+        Ok(has_grown)
+    }
+
+    fn lock_size(&self, socket: &dyn SocketIo) -> io::Result<()> {
+        socket.set_option(SocketOption::ReceiveBufferLock(true))?;
+        // The handshake and changes of the size lower the clamp.
+        socket.set_option(SocketOption::WindowClamp(MAX_WINDOW_BYTES))
     }
 }
 
@@ -235,8 +334,7 @@ mod tests {
     fn a_kernel_that_cannot_unlock_a_buffer_connects_and_reads_with_autotuning() {
         let (wire, [socket, server]) = Wire::create_pair(0, WireSettings::default());
         wire.reject_buffer_locks(0);
-        let downlink = std::sync::Arc::new(crate::Downlink::new(1, std::time::Instant::now()));
-        downlink.reserve_window().prepare_socket(&*socket).unwrap();
+        InitialWindow::FirstFlight.prepare_socket(&*socket).unwrap();
         let mut buffer = ReceiveBuffer::default();
         buffer.take_control(&*socket).unwrap_err();
         server.write(&[io::IoSlice::new(b"a")]).unwrap();
@@ -245,19 +343,5 @@ mod tests {
             buffer.read_bytes(&*socket, &mut [0], false).unwrap(),
             Some(&b"a"[..])
         );
-    }
-
-    #[test]
-    fn a_small_read_from_a_full_buffer_does_not_autotune_it() {
-        let (wire, [socket, server]) = Wire::create_pair(0, WireSettings::default());
-        let mut buffer = ReceiveBuffer::default();
-        buffer.take_control(&*socket).unwrap();
-        server
-            .write(&[io::IoSlice::new(&vec![0; buffer.get_size()])])
-            .unwrap();
-        wire.deliver_bytes(1, usize::MAX);
-        buffer.count_arrivals(&*socket);
-        buffer.read_bytes(&*socket, &mut [0; 100], false).unwrap();
-        assert!(!wire.is_autotuned(0));
     }
 }

@@ -5,8 +5,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::receive_buffer::SEGMENT_BYTES;
-
 /// A server that uses a window this soon after one round trip had data waiting.
 const MAX_REFILL_DELAY: Duration = Duration::from_millis(30);
 
@@ -47,9 +45,9 @@ impl RefillTimer {
         self.min_rtt + MAX_REFILL_DELAY
     }
 
-    pub fn start_sample(&mut self, window_bytes: usize, now: Instant) {
-        // Behind a queue per flow, only the second segment waits.
-        self.opening = Some((now, (window_bytes / 2).min(SEGMENT_BYTES + 1)));
+    /// Times the next `byte_count` bytes.
+    pub fn start_sample(&mut self, byte_count: usize, now: Instant) {
+        self.opening = Some((now, byte_count));
     }
 
     pub fn cancel_sample(&mut self) {

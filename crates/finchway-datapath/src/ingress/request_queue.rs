@@ -1,4 +1,7 @@
 //! Holds the requests of new and idle streams, whose windows are open already.
+//!
+//! The requests are a *surge* if their answers cannot each have a first flight and still begin within a
+//! second. Only then does an exit with the privilege withdraw windows. Any other exit lets them wait.
 
 use std::{
     collections::VecDeque,
@@ -7,97 +10,152 @@ use std::{
 
 use finchway_scheduler::RateMeter;
 
-use super::{downlink::REPORT_INTERVAL, initial_window::BURST_WINDOW_BYTES};
+use super::{
+    answer_history::{AnswerHistory, HISTORY_TIME_CONSTANT},
+    downlink::REPORT_INTERVAL,
+    receive_buffer::{FIRST_FLIGHT_BYTES, MAX_FIRST_ANSWER_BYTES},
+    to_wire_bytes,
+};
 use crate::table::StreamKey;
 
-/// A request is held no longer, so that its answer can begin within a second.
+/// A request that has been held for this long is overdue: its answer must begin within a second.
+/// A new exit can then give 45 simultaneous requests a first flight each.
 const MAX_DELAY: Duration = Duration::from_millis(700);
 
-/// The mean covers about this many answers. Its inverse is the least fraction that is expected, which
-/// bounds the queue to as many round trips if downloads suddenly follow small answers.
-const ANSWER_COUNT: f64 = 8.0;
+/// If all streams wake at once, each brings at least a request, a segment, ACKs and a receipt. Those
+/// must pass the downlink in the time that the circuits leave of a second. Larger windows get the rest.
+const MIN_WAKE_UP_BYTES: f64 = 3000.0;
+const WAKE_UP_DURATION: Duration = Duration::from_millis(850);
 
-/// The windows of the requests that skip the queue within this time pass the downlink in this time,
-/// or a slow one in twice this time.
-const UNHELD_DURATION: Duration = Duration::from_millis(35);
+/// Recent requests are never a surge while their answers take this fraction of the downlink.
+const MAX_ORDINARY_FRACTION: f64 = 0.5;
 
-/// Requests that have arrived at a steady rate for about this long are no surge.
-const BASELINE_DURATION: Duration = Duration::from_millis(500);
+/// The first flights of this many requests fit the default window of one.
+const MAX_SIMULTANEOUS_COUNT: usize = 4;
+
+/// On a nearly full exit, first requests wait at most this long for the rest of their burst.
+const MAX_BURST_WAIT: Duration = Duration::from_millis(80);
+
+pub(super) struct HeldRequest {
+    pub key: StreamKey,
+    pub held_at: Instant,
+    /// The server has sent nothing since the previous request, if there was one.
+    pub is_first: bool,
+    pub can_withdraw_window: bool,
+}
 
 /// Spacing follows a rate and never an answer, so a server that does not answer holds nothing.
 pub(super) struct RequestQueue {
     /// Oldest first.
-    requests: VecDeque<(Instant, StreamKey)>,
-    /// The fraction of their windows that recent answers have used.
-    mean_fraction: f64,
-    unheld_windows: RateMeter,
-    /// The windows of [`Self::detect_surge`], over [`UNHELD_DURATION`] and over [`BASELINE_DURATION`].
-    large_windows: [RateMeter; 2],
+    requests: VecDeque<HeldRequest>,
+    /// The streams that could make a request.
+    pub stream_count: usize,
+    pub answers: AnswerHistory,
+    recent_requests: RateMeter,
+    /// When the latest request left, and whether it was an overdue one.
+    latest_release: (Instant, bool),
+    surge_started_at: Option<Instant>,
 }
 
 impl RequestQueue {
     pub fn new(now: Instant) -> Self {
         Self {
             requests: VecDeque::new(),
-            mean_fraction: 1.0,
-            unheld_windows: RateMeter::new(UNHELD_DURATION, now),
-            large_windows: [UNHELD_DURATION, BASELINE_DURATION]
-                .map(|duration| RateMeter::new(duration, now)),
+            stream_count: 0,
+            answers: AnswerHistory::new(now),
+            recent_requests: RateMeter::new(HISTORY_TIME_CONSTANT, now),
+            latest_release: (now, false),
+            surge_started_at: None,
         }
     }
 
-    /// Returns whether a request has waited for longer than a turn takes.
+    /// Returns whether a request has waited for longer than a turn takes, or will.
     pub fn has_backlog(&self, now: Instant) -> bool {
-        (self.requests.front()).is_some_and(|(held_at, _)| now - *held_at >= REPORT_INTERVAL)
+        self.get_longest_wait(now) >= REPORT_INTERVAL
+            || self.requests.len() > MAX_SIMULTANEOUS_COUNT
     }
 
-    /// Returns whether the request of an interactive stream with `window_bytes` may skip the queue,
-    /// on a downlink of `rate`.
-    pub fn admit_unheld_request(&mut self, window_bytes: usize, rate: f64, now: Instant) -> bool {
-        // Held ones count too, so that only the start of a surge passes.
-        self.unheld_windows.record_amount(window_bytes as f64, now);
-        // On a slow downlink, one window of `BURST_WINDOW_BYTES` would otherwise count as a surge.
-        let burst_rate = 2.0 * BURST_WINDOW_BYTES as f64 / UNHELD_DURATION.as_secs_f64();
-        self.unheld_windows.get_rate(now) <= burst_rate.min(2.0 * rate).max(rate)
+    pub fn push_request(&mut self, request: HeldRequest) {
+        self.recent_requests.record_amount(1.0, request.held_at);
+        self.requests.push_back(request);
     }
 
-    /// Takes a request whose `window_bytes` admit a first flight. Returns whether such requests have
-    /// suddenly exceeded a downlink of `rate`, so that earlier answers predict nothing about theirs.
-    pub fn detect_surge(&mut self, window_bytes: usize, rate: f64, now: Instant) -> bool {
-        let [recent_rate, baseline_rate] = self.large_windows.each_mut().map(|meter| {
-            meter.record_amount(window_bytes as f64, now);
-            meter.get_rate(now)
-        });
-        recent_rate > rate + 2.0 * baseline_rate
+    /// Returns when the next request is due, given that a downlink of `rate` has room from `ready_at` on.
+    pub fn get_next_timeout(&self, ready_at: Instant, rate: f64, now: Instant) -> Option<Instant> {
+        let (oldest, newest) = (self.requests.front()?, self.requests.back()?);
+        if !newest.can_withdraw_window {
+            return Some(ready_at);
+        }
+        if self.compute_window_share(rate, now) < FIRST_FLIGHT_BYTES {
+            // A surge must end in time even if it has lowered the estimate of the rate.
+            let deadline = self.get_surge_start(now).unwrap_or(oldest.held_at) + MAX_DELAY;
+            let started_at = self.latest_release.0.max(oldest.held_at);
+            let interval = (deadline - started_at) / (self.requests.len() + 1) as u32;
+            return Some(ready_at.min(started_at + interval));
+        }
+        if newest.is_first && self.compute_spare_duration(rate) < MAX_DELAY / 2 {
+            // The burst may yet become a surge, which could not spare the time of a first flight.
+            let gap = Duration::from_secs_f64(FIRST_FLIGHT_BYTES as f64 / rate);
+            return Some(ready_at.max((newest.held_at + gap).min(oldest.held_at + MAX_BURST_WAIT)));
+        }
+        Some(ready_at)
     }
 
-    pub fn push_request(&mut self, key: StreamKey, now: Instant) {
-        self.requests.push_back((now, key));
-    }
-
-    /// Returns a stream whose request is due, given that the downlink has room from `ready_at` on. The
-    /// newest goes first, so that a burst of requests does not delay later ones.
-    pub fn pop_request(&mut self, ready_at: Instant, now: Instant) -> Option<StreamKey> {
-        let request = if ready_at <= now {
-            self.requests.pop_back()
+    /// Returns the stream of the request that is due.
+    ///
+    /// The newest goes first, so that a burst of requests does not delay later ones. Overdue ones get
+    /// every second release.
+    pub fn pop_request(&mut self, now: Instant) -> Option<StreamKey> {
+        let takes_oldest = self.get_longest_wait(now) >= MAX_DELAY && !self.latest_release.1;
+        self.latest_release = (now, takes_oldest);
+        let request = if takes_oldest {
+            self.requests.pop_front()
         } else {
-            (self.requests).pop_front_if(|(held_at, _)| now - *held_at >= MAX_DELAY)
+            self.requests.pop_back()
         };
-        Some(request?.1)
+        Some(request?.key)
     }
 
-    /// Returns the bytes of the likely answer to a request.
-    pub fn predict_answer(&self, window_bytes: usize) -> usize {
-        (self.mean_fraction.clamp(1.0 / ANSWER_COUNT, 1.0) * window_bytes as f64) as usize
+    /// Returns the window that a popped request and each held one can have, if their answers are to pass
+    /// a downlink of `rate` in time.
+    pub fn compute_window_share(&self, rate: f64, now: Instant) -> usize {
+        let payload_rate = rate * FIRST_FLIGHT_BYTES as f64 / to_wire_bytes(FIRST_FLIGHT_BYTES);
+        // Once a surge has begun, it leaves time for the turns of running transfers.
+        let max_duration = MAX_DELAY / (1 + u32::from(self.get_surge_start(now).is_some()));
+        let duration = (self.compute_spare_duration(rate).min(max_duration))
+            .saturating_sub(self.get_longest_wait(now));
+        let held_count = (self.requests.len() + 1) as f64;
+        let held_share = payload_rate * duration.as_secs_f64() / held_count;
+        let ordinary_bytes =
+            (MAX_ORDINARY_FRACTION * payload_rate * HISTORY_TIME_CONSTANT.as_secs_f64())
+                .max(2.0 * FIRST_FLIGHT_BYTES as f64);
+        let ordinary_share = ordinary_bytes / self.recent_requests.get_sum(now).max(held_count);
+        // Only known answers count as larger than a first flight, so that no guess cuts a reply.
+        let flight_fraction = FIRST_FLIGHT_BYTES as f64 / MAX_FIRST_ANSWER_BYTES as f64;
+        let flights_per_answer =
+            self.answers.predict_fraction(flight_fraction, now) / flight_fraction;
+        (held_share.max(ordinary_share) / flights_per_answer) as usize
     }
 
-    /// Records an arrival that uses `fraction` of the window, and `is_first` of its answer or not.
-    pub fn record_answer_part(&mut self, fraction: f64, is_first: bool) {
-        self.mean_fraction += (fraction - f64::from(is_first) * self.mean_fraction) / ANSWER_COUNT;
+    /// Takes a popped request that gets less than a first flight.
+    pub fn record_surge(&mut self, now: Instant) {
+        if self.get_surge_start(now).is_none() {
+            self.surge_started_at = Some(now - self.get_longest_wait(now));
+        }
     }
 
-    pub fn get_next_timeout(&self, ready_at: Instant) -> Option<Instant> {
-        let (held_at, _) = self.requests.front()?;
-        Some(ready_at.min(*held_at + MAX_DELAY))
+    /// The later requests of a surge have waited since then too, on their way to the exit.
+    fn get_surge_start(&self, now: Instant) -> Option<Instant> {
+        (self.surge_started_at).filter(|&time| now - time < WAKE_UP_DURATION)
+    }
+
+    /// Returns for how long requests may wait for the first flights of others on a downlink of `rate`.
+    fn compute_spare_duration(&self, rate: f64) -> Duration {
+        let seconds = self.stream_count as f64 * MIN_WAKE_UP_BYTES / rate.max(1.0);
+        (WAKE_UP_DURATION.saturating_sub(Duration::from_secs_f64(seconds))).min(MAX_DELAY)
+    }
+
+    fn get_longest_wait(&self, now: Instant) -> Duration {
+        (self.requests.front()).map_or(Duration::ZERO, |request| now - request.held_at)
     }
 }

@@ -7,9 +7,8 @@ use finchway_protocol::cell::CellSize;
 use super::{
     SEGMENT_PAYLOAD_BYTES,
     backlog_target::BacklogTarget,
-    initial_window::{IDLE_WINDOW_DELAY, ORDINARY_WINDOW_BYTES},
-    paced_stream::{PacedStream, Request},
-    receive_buffer::ReceiveBuffer,
+    flow::ServerFlow,
+    receive_buffer::{DEFAULT_WINDOW_BYTES, FIRST_WINDOW_BYTES, ReceiveBuffer},
 };
 use crate::{
     memory::MemoryPressure,
@@ -30,7 +29,7 @@ const MAX_AUTOTUNED_BYTES: usize = 4 << 20;
 pub(crate) struct StreamInput {
     pub(super) buffer: ReceiveBuffer,
     /// Present while the worker paces the socket's window.
-    pub(super) pacing: Option<Box<PacedStream>>,
+    pub(super) flow: Option<Box<ServerFlow>>,
     pub(super) backlog_target: BacklogTarget,
     has_loopback_peer: bool,
 }
@@ -41,40 +40,36 @@ impl StreamInput {
         let _ = socket.set_option(SocketOption::UrgentDataInline);
         Self {
             buffer: ReceiveBuffer::default(),
-            pacing: None,
+            flow: None,
             backlog_target: BacklogTarget::default(),
             has_loopback_peer: socket.has_loopback_peer(),
         }
     }
 
     pub fn is_paced(&self) -> bool {
-        self.pacing.is_some()
+        self.flow.is_some()
     }
 
     /// Returns whether the data for the server waits until the downlink has room for an answer.
     pub fn is_request_held(&self) -> bool {
-        self.pacing
-            .as_ref()
-            .is_some_and(|pacing| pacing.request == Request::Held)
+        (self.flow.as_ref()).is_some_and(|flow| flow.is_request_held())
+    }
+
+    /// Call before a write. Returns whether it advertises a smaller window, and so must send its first
+    /// byte alone: a server accepts that only from a segment with a new sequence number.
+    pub fn prepare_write(&mut self, socket: &dyn SocketIo) -> bool {
+        (self.flow.as_mut())
+            .and_then(|flow| flow.narrowed_bytes.take())
+            // A server that has begun to send gets its window back.
+            .filter(|_| socket.count_unread_bytes() == 0)
+            .is_some_and(|window_bytes| self.buffer.narrow_window(socket, window_bytes).is_ok())
     }
 
     /// Call after a write, which makes Linux delay its ACKs if it follows an arrival. A near server
     /// needs them to exceed its congestion window before it closes.
     pub fn request_quick_acks(&self, socket: &dyn SocketIo) {
-        if (self.pacing.as_ref())
-            .is_some_and(|pacing| pacing.expects_burst && pacing.initial_window.is_none())
-        {
+        if (self.flow.as_ref()).is_some_and(|flow| flow.expects_burst()) {
             let _ = socket.set_option(SocketOption::QuickAck);
-        }
-    }
-
-    /// Keeps the unused window of an idle stream from shrinking those of new ones.
-    pub fn mark_idle_window(&mut self, now: Instant) {
-        if let Some(pacing) = &mut self.pacing
-            && now - pacing.connected_at >= IDLE_WINDOW_DELAY
-            && let Some(window) = &mut pacing.initial_window
-        {
-            window.mark_idle();
         }
     }
 
@@ -83,30 +78,31 @@ impl StreamInput {
         self.buffer.get_pending_bytes()
     }
 
+    /// Returns what the socket holds, and what its peer may add beyond a first window. Those are overcommitted.
     pub fn get_chargeable_bytes(&self) -> usize {
-        self.buffer.get_unread_bytes()
+        self.buffer.get_unread_bytes() + self.buffer.get_leased_memory()
     }
 
     pub fn set_memory_pressure(&mut self, pressure: MemoryPressure) {
         self.backlog_target.memory_pressure = pressure;
     }
 
-    /// Lets a paced window exceed [`KERNEL_BUFFER_BYTES`] by at most `share_bytes`.
+    /// Lets a paced window exceed the first one by at most `share_bytes`.
     pub fn set_memory_share(&mut self, share_bytes: usize) {
-        if let Some(pacing) = &mut self.pacing {
-            pacing.memory_limit_bytes = KERNEL_BUFFER_BYTES.saturating_add(share_bytes);
+        if let Some(flow) = &mut self.flow {
+            flow.memory_limit_bytes = FIRST_WINDOW_BYTES.saturating_add(share_bytes);
         }
     }
 
     /// Returns the bytes to take now only so that the socket's peer is not blocked for long.
     pub fn update_deficit(&mut self, unsent_bytes: usize, now: Instant) -> usize {
-        let Some(pacing) = &mut self.pacing else {
+        let Some(flow) = &mut self.flow else {
             return self.backlog_target.update_deficit(unsent_bytes, now);
         };
-        pacing.deficit_bytes = (self.backlog_target)
+        flow.deficit_bytes = (self.backlog_target)
             .update_deficit(unsent_bytes + self.buffer.get_pending_bytes(), now)
-            .min(ORDINARY_WINDOW_BYTES);
-        pacing.deficit_bytes
+            .min(DEFAULT_WINDOW_BYTES);
+        flow.deficit_bytes
     }
 
     /// Takes a read of an unpaced socket, which `is_refilling` if only a deficit has caused it.
@@ -124,7 +120,7 @@ impl StreamInput {
     /// Lets the kernel enlarge an unpaced buffer only if the stream may take `spare_bytes` more memory.
     /// The peer fills whatever it is offered, up to `tcp_rmem`. A loopback peer needs no more than the default.
     pub fn limit_growth(&mut self, socket: &dyn SocketIo, spare_bytes: usize) {
-        if self.is_paced() {
+        if self.buffer.is_controlled() {
             return;
         }
         let is_stopped = self.has_loopback_peer
@@ -158,8 +154,8 @@ impl StreamInput {
     /// Forgets the unread bytes, for a caller that discards them and all that follow.
     pub fn stop_counting(&mut self, socket: &dyn SocketIo) {
         // Pacing may have left the window closed.
-        if std::mem::take(&mut self.buffer).get_size() > 0 {
-            let _ = socket.set_option(SocketOption::ReceiveBufferSize(ORDINARY_WINDOW_BYTES / 2));
+        if std::mem::take(&mut self.buffer).is_controlled() {
+            let _ = socket.set_option(SocketOption::ReceiveBufferSize(DEFAULT_WINDOW_BYTES / 2));
         }
     }
 

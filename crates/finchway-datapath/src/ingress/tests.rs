@@ -1,3 +1,5 @@
 mod downlink_model;
 mod links;
+mod requests;
+mod server_model;
 mod servers;

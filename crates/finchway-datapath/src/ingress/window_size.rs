@@ -59,8 +59,8 @@ impl WindowSize {
         self.byte_count
     }
 
-    pub fn raise_size(&mut self, min_bytes: usize) {
-        self.byte_count = self.byte_count.max(min_bytes);
+    pub fn set_size(&mut self, byte_count: usize) {
+        self.byte_count = byte_count;
     }
 
     /// Returns the bytes that arrive at `rate` in one round trip.
@@ -72,11 +72,6 @@ impl WindowSize {
     pub fn compute_usable_bytes(&self, now: Instant) -> usize {
         let rate = (self.sustained_arrivals.get_rate(now)).max(self.arrivals.get_rate(now));
         self.compute_flight_bytes(1.5 * rate)
-    }
-
-    /// Returns the bytes that have arrived in about the last round trip.
-    pub fn count_recent_bytes(&self, now: Instant) -> usize {
-        self.arrivals.get_sum(now) as usize
     }
 
     /// `byte_count` bytes arrive while `backlog_bytes` wait for the circuit.

@@ -61,7 +61,10 @@ struct End {
     has_event: bool,
     is_buffer_locked: bool,
     rejects_buffer_locks: bool,
-    is_autotuned: bool,
+    /// What `SO_RCVBUF` reports once an option has changed it. It does not limit `unread`.
+    receive_buffer_size: Option<usize>,
+    can_withdraw_window: bool,
+    has_withdrawn_window: bool,
     queue_delay: Duration,
 }
 
@@ -149,10 +152,9 @@ impl Wire {
         self.0.lock()[side].is_reset
     }
 
-    /// Returns whether `side` has read without a lock on its receive buffer.
     #[cfg(test)]
-    pub fn is_autotuned(&self, side: usize) -> bool {
-        self.0.lock()[side].is_autotuned
+    pub fn allow_window_withdrawal(&self, side: usize) {
+        self.0.lock()[side].can_withdraw_window = true;
     }
 
     #[cfg(test)]
@@ -201,6 +203,10 @@ impl Wire {
 }
 
 impl End {
+    fn get_receive_buffer_size(&self) -> usize {
+        self.receive_buffer_size.unwrap_or(self.capacity)
+    }
+
     /// Returns false if the end was reset already.
     fn handle_reset(&mut self) -> bool {
         if mem::replace(&mut self.is_reset, true) {
@@ -238,7 +244,6 @@ impl SocketIo for MemorySocket {
 
     fn read(&self, buffer: &mut [u8]) -> io::Result<usize> {
         self.access_end(|end, _| {
-            end.is_autotuned |= !end.is_buffer_locked;
             let byte_count = buffer.len().min(end.unread.len());
             end.unread.read_exact(&mut buffer[..byte_count])?;
             if byte_count > 0 || end.has_received_end {
@@ -297,6 +302,12 @@ impl SocketIo for MemorySocket {
         }
         self.access_end(|end, _| match option {
             SocketOption::ReceiveBufferLock(is_locked) => end.is_buffer_locked = is_locked,
+            SocketOption::ReceiveBufferSize(size) => {
+                (end.receive_buffer_size, end.is_buffer_locked) = (Some(2 * size), true);
+            }
+            SocketOption::ReceiveLowWater(size) if !end.is_buffer_locked => {
+                end.receive_buffer_size = Some(end.get_receive_buffer_size().max(2 * size));
+            }
             SocketOption::ResetOnClose(is_enabled) => end.resets_on_close = is_enabled,
             SocketOption::Keepalive(_) => end.has_keepalive = true,
             SocketOption::NoKeepalive => end.has_keepalive = false,
@@ -325,11 +336,31 @@ impl SocketIo for MemorySocket {
     }
 
     fn read_receive_buffer_size(&self) -> io::Result<usize> {
-        self.access_end(|end, _| Ok(end.capacity))
+        self.access_end(|end, _| Ok(end.get_receive_buffer_size()))
+    }
+
+    fn can_withdraw_window(&self) -> bool {
+        self.access_end(|end, _| end.can_withdraw_window)
+    }
+
+    fn start_window_withdrawal(&self, _window_bytes: usize) -> bool {
+        self.access_end(|end, _| {
+            end.has_withdrawn_window = end.can_withdraw_window;
+            end.has_event |= end.can_withdraw_window;
+            end.can_withdraw_window
+        })
+    }
+
+    fn has_withdrawn_window(&self) -> bool {
+        self.access_end(|end, _| end.has_withdrawn_window)
     }
 
     fn count_unread_bytes(&self) -> usize {
         self.access_end(|end, _| end.unread.len())
+    }
+
+    fn count_receive_memory(&self) -> usize {
+        self.count_unread_bytes()
     }
 
     fn has_unanswered_probe(&self) -> bool {

@@ -4,11 +4,9 @@ mod host;
 mod late_addresses;
 mod own_networks;
 mod own_routes;
-mod pending_handshakes;
 mod port_health;
 mod racing;
 mod resolver;
-mod window_queue;
 
 use std::{
     net::{IpAddr, Ipv6Addr, SocketAddr},
@@ -328,10 +326,6 @@ mod tests {
             has_only_listed_sources: false,
             host: Arc::new(ExitHost::register_in(
                 &mut Default::default(),
-                Arc::new(finchway_transport::Downlink::new(
-                    1,
-                    std::time::Instant::now(),
-                )),
                 Default::default(),
             )),
         }

@@ -144,6 +144,10 @@ impl SocketIo for LendableSocket {
         self.shared.socket.count_unread_bytes()
     }
 
+    fn count_receive_memory(&self) -> usize {
+        self.shared.socket.count_receive_memory()
+    }
+
     fn count_unacknowledged_bytes(&self) -> io::Result<usize> {
         self.shared.socket.count_unacknowledged_bytes()
     }

@@ -22,6 +22,7 @@ mod private_endpoints;
 mod proxies;
 mod real_transfers;
 mod recipes;
+mod server_windows;
 mod signals;
 mod stall_limits;
 mod stalled_disk;

@@ -29,15 +29,18 @@ impl Sessions {
     /// Writes the held requests for whose answers the downlink now has room.
     pub fn release_due_requests(&mut self, forwarder: &mut Forwarder, context: &mut Context) {
         while let Some(key) = context.ingress.servers.pop_request(context.now) {
-            if let Some((connection, _)) = self
-                .streams
-                .get_mut(key)
-                .and_then(|stream| split_stream(stream))
+            if let Some(stream) = self.streams.get_mut(key)
+                && let Some(connection) = &mut stream.connection
             {
-                context
-                    .ingress
-                    .servers
-                    .release_request(&mut connection.input, context.now);
+                let request_bytes = stream.receiver.get_undelivered_bytes();
+                let (input, socket) = (&mut connection.input, &*connection.socket);
+                input.set_memory_share(context.memory.get_spare_window_bytes(Charge::default()));
+                (context.ingress.servers).release_request(
+                    input,
+                    socket,
+                    request_bytes,
+                    context.now,
+                );
                 self.deliver_stream_data(key, forwarder, context);
             }
         }
@@ -46,12 +49,11 @@ impl Sessions {
     /// Reads the next server whose window is due to open. Returns false if there is none.
     pub fn serve_next_window(&mut self, forwarder: &mut Forwarder, context: &mut Context) -> bool {
         let servers = &mut context.ingress.servers;
-        let key = if let Some((key, quantum)) = servers.select_turn(context.now) {
+        let key = if let Some(key) = servers.select_turn(context.now) {
             let (connection, sender) =
                 split_stream(&mut self.streams[key]).expect("the stream has a socket");
             servers.grant_turn(
                 &mut connection.input,
-                quantum,
                 sender.get_unsent_bytes(),
                 context.now,
             );

@@ -110,10 +110,11 @@ impl Sessions {
         if let Some(connection) = &mut stream.connection
             && stream.receiver.get_undelivered_bytes() > 0
         {
-            context
-                .ingress
-                .servers
-                .handle_request(&mut connection.input, context.now);
+            context.ingress.servers.handle_request(
+                &mut connection.input,
+                &*connection.socket,
+                context.now,
+            );
         }
         match stream.connection.as_ref().and_then(Connection::get_flow) {
             Some(flow) if stream.can_deliver_data() => {

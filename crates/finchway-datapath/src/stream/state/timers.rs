@@ -34,9 +34,6 @@ impl StreamState {
             self.last_progress_at = now;
         }
         self.update_keepalive(now);
-        if let Some(connection) = &mut self.connection {
-            connection.input.mark_idle_window(now);
-        }
         if let Side::Far(far_end) = &mut self.side {
             far_end.expire_reservation(self.detached_since, now);
         }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use finchway_protocol::reason::ResetReason;
-use finchway_transport::{Downlink, InitialWindow};
+use finchway_transport::InitialWindow;
 use ipnet::IpNet;
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -23,10 +23,8 @@ use tokio::{net::TcpStream, time::timeout};
 
 use super::{
     own_networks::read_interface_networks,
-    pending_handshakes::PendingHandshakes,
     port_health::PortHealth,
     resolver::{LookupCounts, Resolver},
-    window_queue::WindowQueue,
 };
 use crate::{
     admission::Holder, destination_pacer::DestinationPacer, server::connect_destination,
@@ -61,9 +59,6 @@ pub struct ExitStatus {
 
 /// Lasts across reloads.
 pub struct ExitHost {
-    downlink: Arc<Downlink>,
-    windows: WindowQueue,
-    handshakes: PendingHandshakes,
     pacer: DestinationPacer,
     resolver: Arc<Resolver>,
     interface_networks: Mutex<Vec<IpNet>>,
@@ -76,16 +71,9 @@ pub struct ExitHost {
 }
 
 impl ExitHost {
-    pub fn register_in(
-        registry: &mut Registry,
-        downlink: Arc<Downlink>,
-        pacer: DestinationPacer,
-    ) -> Self {
+    pub fn register_in(registry: &mut Registry, pacer: DestinationPacer) -> Self {
         let now = Instant::now();
         let host = Self {
-            windows: WindowQueue::new(downlink.clone()),
-            downlink,
-            handshakes: PendingHandshakes::new(),
             resolver: Resolver::new(pacer.clone()),
             pacer,
             interface_networks: Mutex::default(),
@@ -150,13 +138,10 @@ impl ExitHost {
         circuit: Holder,
     ) -> Result<TcpStream, ResetReason> {
         self.pacer.reserve_connection(destination).await;
-        let handshake = self.handshakes.start_handshake(destination, Instant::now());
         let window = if destination.ip().is_loopback() {
-            InitialWindow::default()
-        } else if handshake.is_destination_silent(Instant::now()) {
-            self.downlink.reserve_min_window()
+            InitialWindow::KernelDefault
         } else {
-            self.windows.reserve_window((circuit, destination)).await
+            InitialWindow::FirstFlight
         };
         let started_at = Instant::now();
         let mut connect = pin!(connect_destination(destination, source, window));
@@ -187,7 +172,6 @@ impl ExitHost {
         result
             .inspect(|_| {
                 self.pacer.charge_connection(destination);
-                self.handshakes.record_success(destination);
                 self.port_health
                     .lock()
                     .record_success(destination, Instant::now())

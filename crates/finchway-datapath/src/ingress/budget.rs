@@ -1,0 +1,217 @@
+//! The part of the downlink that a worker's servers may use, and their leases of it.
+//!
+//! Whatever lets a server send, a request or a read, first leases the bytes that it will bring. Input
+//! without a lease is charged when it arrives, so servers take what links leave.
+
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
+
+use finchway_scheduler::{RateMeter, TokenBucket};
+
+use super::{
+    SEGMENT_PAYLOAD_BYTES,
+    meter::RATE_TIME_CONSTANT,
+    receive_buffer::{DEFAULT_WINDOW_BYTES, FIRST_WINDOW_BYTES},
+    to_wire_bytes,
+};
+
+/// The bucket retains time only while turns wait, which lets them make up for a busy host. Otherwise
+/// the lost rate would count as unused, and the estimate would follow it down.
+const BACKLOGGED_DEPTH: Duration = Duration::from_millis(14);
+
+/// Input without a lease stops the leases for no longer than this, in seconds.
+const MAX_DEBT: f64 = 0.05;
+
+/// The seconds of the downlink that a turn opens at least. Each turn costs the uplink one or two ACKs.
+const STEP_DURATION: f64 = 0.001;
+
+/// The most that a turn opens, with and without load. The server sends all of it at once.
+const LOADED_BURST_DURATION: f64 = 0.005;
+const IDLE_BURST_DURATION: f64 = 0.02;
+
+/// Bytes that a server may send, and that the budget has been charged for.
+#[derive(Debug, Default)]
+pub(super) struct WindowLease {
+    byte_count: usize,
+}
+
+/// Who asks for a lease. Requests precede turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lessee {
+    Request,
+    Turn,
+    /// A turn whose stream is about to miss a second of progress.
+    LateTurn,
+}
+
+impl Lessee {
+    /// Returns the fraction of the rate that this lessee gets, whatever other input takes. Links can
+    /// keep the bucket in debt for seconds. Late turns with 0.3 delayed the last answers of a surge.
+    fn get_min_fraction(self) -> f64 {
+        match self {
+            Self::Request => 0.15,
+            Self::Turn => 0.03,
+            Self::LateTurn => 0.12,
+        }
+    }
+}
+
+pub(super) struct WindowBudget {
+    bucket: TokenBucket,
+    /// The downlink's rate, to which the bucket's rate adds that of unused leases.
+    rate: f64,
+    is_loaded: bool,
+    is_measured: bool,
+    has_waiting_turns: bool,
+    /// The time and the size of the latest lease of a turn, and of a request.
+    latest_leases: [(Instant, usize); 2],
+    /// Leased bytes that never came, with a short and a long time constant.
+    unused_leases: [RateMeter; 2],
+}
+
+impl WindowBudget {
+    pub fn new(rate: f64, now: Instant) -> Self {
+        Self {
+            bucket: TokenBucket::new(rate, 0.0, now),
+            rate,
+            is_loaded: false,
+            is_measured: false,
+            has_waiting_turns: false,
+            latest_leases: [(now, 0); 2],
+            unused_leases: [1, 10].map(|factor| RateMeter::new(factor * RATE_TIME_CONSTANT, now)),
+        }
+    }
+
+    pub fn get_rate(&self) -> f64 {
+        self.rate
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.is_loaded
+    }
+
+    pub fn set_rate(&mut self, rate: f64, is_measured: bool, is_loaded: bool, now: Instant) {
+        (self.rate, self.is_measured, self.is_loaded) = (rate, is_measured, is_loaded);
+        self.update_bucket(now);
+    }
+
+    /// Applies the limits of a loaded downlink until the next [`Self::set_rate`].
+    pub fn anticipate_load(&mut self, now: Instant) {
+        self.set_rate(self.rate, self.is_measured, true, now);
+    }
+
+    /// Returns what a turn waits for, which is also the least window of a transfer.
+    pub fn get_step_bytes(&self) -> usize {
+        ((self.rate * STEP_DURATION) as usize)
+            .max(self.get_burst_bytes().min(3 * SEGMENT_PAYLOAD_BYTES))
+            .min(DEFAULT_WINDOW_BYTES)
+    }
+
+    /// Returns the most that a turn opens, unless the line proves faster than the rate.
+    pub fn get_burst_bytes(&self) -> usize {
+        let duration = if self.is_loaded {
+            LOADED_BURST_DURATION
+        } else {
+            IDLE_BURST_DURATION
+        };
+        ((self.rate * duration) as usize).max(2 * SEGMENT_PAYLOAD_BYTES)
+    }
+
+    /// Returns the time from which `lessee` may have its next lease.
+    pub fn compute_ready_time(&self, lessee: Lessee, now: Instant) -> Instant {
+        let is_request = lessee == Lessee::Request;
+        let (leased_at, byte_count) = self.latest_leases[usize::from(is_request)];
+        let interval = byte_count as f64 / (lessee.get_min_fraction() * self.rate);
+        // A request may overdraw the bucket by one turn, and so never waits for it.
+        let min_tokens =
+            f64::from(is_request) * (self.get_extra_depth() - self.get_burst_bytes() as f64);
+        (self.bucket.compute_ready_time(min_tokens, now))
+            .min((leased_at + Duration::from_secs_f64(interval)).max(now))
+    }
+
+    pub fn set_waiting_turns(&mut self, has_waiting_turns: bool, now: Instant) {
+        if mem::replace(&mut self.has_waiting_turns, has_waiting_turns) != has_waiting_turns {
+            self.update_bucket(now);
+        }
+    }
+
+    /// Adds `byte_count` bytes to `lease`. A `lessee` has waited for [`Self::compute_ready_time`].
+    pub fn extend_lease(
+        &mut self,
+        lease: &mut WindowLease,
+        byte_count: usize,
+        lessee: Option<Lessee>,
+        now: Instant,
+    ) {
+        lease.byte_count += byte_count;
+        self.bucket.charge_tokens(to_wire_bytes(byte_count), now);
+        if let Some(lessee) = lessee {
+            self.latest_leases[usize::from(lessee == Lessee::Request)] = (now, byte_count);
+        }
+    }
+
+    /// Takes `byte_count` bytes that have arrived from `lease`, and charges those beyond it.
+    pub fn record_arrival(&mut self, lease: &mut WindowLease, byte_count: usize, now: Instant) {
+        let leased_bytes = lease.byte_count.min(byte_count);
+        lease.byte_count -= leased_bytes;
+        self.charge_input(to_wire_bytes(byte_count - leased_bytes), now);
+    }
+
+    /// Takes back a `lease` that its server will not use. Under load, a refund would come too late to fill
+    /// the gap, and only build a queue. So the rate makes up for the mean of such leases.
+    pub fn return_lease(&mut self, lease: &mut WindowLease, now: Instant) {
+        match mem::take(&mut lease.byte_count) {
+            0 => {}
+            byte_count if self.is_loaded => {
+                let [quick, slow] = &mut self.unused_leases;
+                quick.record_amount(byte_count as f64, now);
+                slow.record_amount(byte_count.min(FIRST_WINDOW_BYTES) as f64, now);
+            }
+            byte_count => self.bucket.charge_tokens(-to_wire_bytes(byte_count), now),
+        }
+    }
+
+    /// Charges input that has no lease.
+    pub fn charge_input(&mut self, wire_bytes: f64, now: Instant) {
+        let max_bytes = (self.bucket.get_tokens(now) + self.rate * MAX_DEBT).max(0.0);
+        self.bucket.charge_tokens(wire_bytes.min(max_bytes), now);
+    }
+
+    /// Returns the tokens that keep a rate that is only a guess from slowing a single fetch down.
+    fn get_extra_depth(&self) -> f64 {
+        f64::from(!(self.is_measured || self.is_loaded)) * DEFAULT_WINDOW_BYTES as f64
+    }
+
+    fn update_bucket(&mut self, now: Instant) {
+        // On a measured downlink, only many small leases average out.
+        let unused_rate = self.unused_leases[usize::from(self.is_measured)].get_rate(now);
+        let rate = self.rate + unused_rate.min(self.rate);
+        let depth = f64::from(self.has_waiting_turns) * rate * BACKLOGGED_DEPTH.as_secs_f64()
+            + self.get_extra_depth();
+        self.bucket.set_rate(rate, depth, now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_waiting_turns_make_up_for_a_late_wake_up() {
+        for (was_waiting, expected_count) in [(false, 1), (true, 9)] {
+            let started_at = Instant::now();
+            let (mut budget, mut lease) = (WindowBudget::new(1e6, started_at), Default::default());
+            budget.set_rate(1e6, true, true, started_at);
+            budget.extend_lease(&mut lease, 950, Some(Lessee::Turn), started_at);
+            budget.set_waiting_turns(was_waiting, started_at);
+            let (now, mut turn_count) = (started_at + Duration::from_millis(10), 0);
+            while budget.compute_ready_time(Lessee::Turn, now) <= now {
+                budget.extend_lease(&mut lease, 950, Some(Lessee::Turn), now);
+                turn_count += 1;
+            }
+            assert_eq!(turn_count, expected_count);
+        }
+    }
+}

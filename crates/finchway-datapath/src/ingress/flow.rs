@@ -1,0 +1,266 @@
+//! One server's stream: its state, when it needs a turn, and how far a turn opens its window.
+
+use std::time::{Duration, Instant};
+
+use finchway_scheduler::{TcpSample, priority::FlowId};
+
+use super::{
+    SEGMENT_PAYLOAD_BYTES, Transfer,
+    budget::{WindowBudget, WindowLease},
+    flight_timer::FlightTimer,
+    receive_buffer::{
+        FIRST_WINDOW_BYTES, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, ReceiveBuffer, WINDOW_UNIT_BYTES,
+    },
+    refill_timer::RefillTimer,
+    stream_input::STARVED_BYTES,
+    window_size::WindowSize,
+};
+use crate::table::StreamKey;
+
+/// A server within this round trip gets ACKs while it is still in one write. Behind a veth pair, one
+/// took up to 0.3 ms to send 60 kB.
+pub(super) const NEAR_ROUND_TRIP: Duration = Duration::from_millis(1);
+
+/// A backlog that drains for longer than a server's retransmission timeout gets an early turn.
+const EARLY_TURN_DELAY: Duration = Duration::from_millis(300);
+
+/// An answer that takes this long beyond the round trip counts as empty. If answers that only wait in
+/// the downlink's queue did, more requests would leave, and lengthen that queue.
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FlowState {
+    /// The server has nothing to send. Its window is open, and has no lease.
+    Idle,
+    /// The data for the server waits until the downlink has room for an answer.
+    RequestHeld,
+    /// That data waits until the window has been withdrawn to `window_bytes`.
+    Withdrawing { window_bytes: usize },
+    /// A held request has left, and its answer has neither ended nor filled `window_bytes`.
+    AwaitingResponse {
+        released_at: Instant,
+        window_bytes: usize,
+    },
+    /// The server is sending, or may be about to.
+    Receiving,
+}
+
+/// The part of a [`StreamInput`](super::StreamInput) that belongs to one worker.
+#[derive(Debug)]
+pub(super) struct ServerFlow {
+    pub key: StreamKey,
+    pub id: FlowId,
+    pub transfer: Transfer,
+    pub state: FlowState,
+    pub lease: WindowLease,
+    /// The time of the latest request or arrival.
+    pub active_at: Option<Instant>,
+    /// When a server that sends nothing more has become idle.
+    pub idle_at: Instant,
+    /// Until when the unread bytes wait for more to arrive.
+    pub read_at: Option<Instant>,
+    /// The bytes by which the turn that is due opens the window.
+    pub grant_bytes: Option<usize>,
+    /// The window that the next write advertises in place of a withdrawn one.
+    pub narrowed_bytes: Option<usize>,
+    /// The bytes that have arrived since the latest request.
+    pub answer_bytes: usize,
+    pub needs_ack: bool,
+    /// The server has waited for the latest turn, and nothing has arrived since.
+    pub has_waited: bool,
+    /// Limits the window, which the server fills even if the reader has stopped.
+    pub memory_limit_bytes: usize,
+    /// The window that brings the backlog up to its target.
+    pub deficit_bytes: usize,
+    pub refills: RefillTimer,
+    pub flights: FlightTimer,
+    window: WindowSize,
+    /// The payload of the server's full segments.
+    segment_bytes: usize,
+    /// The latest arrival ended in a short segment.
+    has_short_segment: bool,
+    /// The most bytes that have arrived at once since the latest turn.
+    max_arrival_bytes: usize,
+    /// The bytes that waited for the circuit after the latest arrival.
+    peak_backlog_bytes: usize,
+}
+
+impl ServerFlow {
+    pub fn new(key: StreamKey, id: FlowId, sample: &TcpSample, now: Instant) -> Self {
+        let refills = RefillTimer::new(sample.min_rtt);
+        Self {
+            key,
+            id,
+            transfer: Transfer::default(),
+            state: FlowState::Idle,
+            lease: WindowLease::default(),
+            active_at: None,
+            idle_at: now,
+            read_at: None,
+            grant_bytes: None,
+            narrowed_bytes: None,
+            answer_bytes: 0,
+            needs_ack: false,
+            has_waited: false,
+            memory_limit_bytes: FIRST_WINDOW_BYTES,
+            deficit_bytes: 0,
+            window: WindowSize::new(FIRST_WINDOW_BYTES, refills.get_min_rtt(), now),
+            refills,
+            flights: FlightTimer::default(),
+            segment_bytes: sample.mss,
+            has_short_segment: true,
+            max_arrival_bytes: 0,
+            peak_backlog_bytes: 0,
+        }
+    }
+
+    pub fn is_request_held(&self) -> bool {
+        matches!(
+            self.state,
+            FlowState::RequestHeld | FlowState::Withdrawing { .. }
+        )
+    }
+
+    /// Returns the time after which a server that has not used its window has nothing to send.
+    pub fn get_idle_timeout(&self) -> Duration {
+        match self.state {
+            FlowState::AwaitingResponse { .. } => self.refills.get_min_rtt() + RESPONSE_TIMEOUT,
+            _ => self.refills.get_timeout(),
+        }
+    }
+
+    pub fn is_near(&self) -> bool {
+        self.refills.get_min_rtt() < NEAR_ROUND_TRIP
+    }
+
+    /// Returns whether the next arrival starts an answer that a near server sends within one write.
+    pub fn expects_burst(&self) -> bool {
+        self.is_near() && self.answer_bytes == 0
+    }
+
+    /// Returns whether the latest arrival looks like the end of a message. Servers also send a short
+    /// segment to fill a window exactly.
+    pub fn has_message_ended(&self, buffer: &ReceiveBuffer) -> bool {
+        self.has_short_segment && !buffer.has_reached_edge()
+    }
+
+    /// Returns whether the server is idle if it sends nothing more until `idle_at`.
+    pub fn may_be_idle(&self, buffer: &ReceiveBuffer) -> bool {
+        self.has_short_segment && !buffer.is_full()
+    }
+
+    /// Starts the next answer, for which the request advertises `window_bytes`.
+    pub fn start_answer(&mut self, window_bytes: usize) {
+        self.window.set_size(window_bytes);
+        // The server may have had nothing to send before this request.
+        self.refills.cancel_sample();
+        (self.answer_bytes, self.has_short_segment) = (0, true);
+    }
+
+    /// `buffer` has just received `byte_count` bytes.
+    pub fn record_arrival(
+        &mut self,
+        buffer: &ReceiveBuffer,
+        byte_count: usize,
+        unsent_bytes: usize,
+        now: Instant,
+    ) {
+        self.peak_backlog_bytes = unsent_bytes + buffer.get_pending_bytes();
+        let backlog_bytes = self.peak_backlog_bytes - byte_count;
+        let round_trip = self.flights.get_round_trip(self.refills.get_min_rtt());
+        self.window.set_min_rtt(round_trip, now);
+        self.window.record_arrival(byte_count, backlog_bytes, now);
+        self.has_short_segment = !byte_count.is_multiple_of(self.segment_bytes);
+        self.answer_bytes = self.answer_bytes.saturating_add(byte_count);
+        self.max_arrival_bytes = self.max_arrival_bytes.max(byte_count);
+        self.active_at = Some(now);
+        // Without an ACK, a server that has filled its window sends a loss probe, and Nagle's algorithm
+        // holds back the rest of a message.
+        self.needs_ack |=
+            buffer.is_full() || (self.has_short_segment && backlog_bytes < STARVED_BYTES);
+    }
+
+    /// Returns whether the circuit has taken enough for the window to open by `step_bytes`, or needs data.
+    pub fn needs_turn(
+        &self,
+        buffer: &ReceiveBuffer,
+        unsent_bytes: usize,
+        step_bytes: usize,
+        now: Instant,
+    ) -> bool {
+        self.grant_bytes.is_none()
+            && buffer.get_unread_bytes() > 0
+            && (count_surplus_bytes(unsent_bytes) == 0
+                || self.compute_free_bytes(buffer, unsent_bytes) >= step_bytes
+                || self.deficit_bytes >= step_bytes
+                || self.needs_early_turn(buffer, unsent_bytes, now))
+    }
+
+    /// Returns the bytes by which a turn opens the window. It has waited for `budget` for `wait`, and
+    /// `quantum` is its share of a round among all waiting turns.
+    pub fn compute_grant(
+        &mut self,
+        buffer: &ReceiveBuffer,
+        unsent_bytes: usize,
+        budget: &WindowBudget,
+        (quantum, wait): (usize, Duration),
+        now: Instant,
+    ) -> usize {
+        let (burst_bytes, open_bytes) = (budget.get_burst_bytes(), buffer.get_open_bytes());
+        let max_window_bytes = (self.window.compute_flight_bytes(budget.get_rate()) + burst_bytes)
+            .min(MAX_WINDOW_BYTES)
+            .min(self.memory_limit_bytes)
+            .max(FIRST_WINDOW_BYTES);
+        self.window.update_size(
+            buffer.get_unread_bytes(),
+            unsent_bytes + buffer.get_pending_bytes(),
+            wait,
+            budget.get_step_bytes()..=max_window_bytes,
+            now,
+        );
+        // What arrives in one iteration of the event loop shows how fast the downlink is at least.
+        let max_bytes = burst_bytes.max(2 * std::mem::take(&mut self.max_arrival_bytes));
+        let size = (open_bytes + self.compute_free_bytes(buffer, unsent_bytes))
+            .max(self.deficit_bytes)
+            .max(budget.get_step_bytes())
+            .min(open_bytes + max_bytes.min(quantum));
+        // Servers that pace themselves would otherwise accumulate windows, and use them together.
+        let usable_bytes = if budget.is_loaded() && quantum < usize::MAX {
+            self.window.compute_usable_bytes(now) + buffer.get_unread_bytes()
+        } else {
+            usize::MAX
+        };
+        round_window(size.min(usable_bytes.max(budget.get_step_bytes()))).saturating_sub(open_bytes)
+    }
+
+    /// Returns whether only the backlog's target asks for a turn.
+    pub fn is_refilling(&self, buffer: &ReceiveBuffer, unsent_bytes: usize) -> bool {
+        self.deficit_bytes > 0 && self.compute_free_bytes(buffer, unsent_bytes) == 0
+    }
+
+    /// Returns whether half of a long backlog has drained. If the kernel has dropped a segment, the
+    /// server's retransmissions back off while the window is closed, and resume up to that long after
+    /// it opens. The other half covers that time.
+    fn needs_early_turn(&self, buffer: &ReceiveBuffer, unsent_bytes: usize, now: Instant) -> bool {
+        self.peak_backlog_bytes
+            > FIRST_WINDOW_BYTES.max(2 * (unsent_bytes + buffer.get_pending_bytes()))
+            && (self.active_at).is_some_and(|time| now - time > EARLY_TURN_DELAY)
+    }
+
+    fn compute_free_bytes(&self, buffer: &ReceiveBuffer, unsent_bytes: usize) -> usize {
+        (self.window.get_bytes())
+            .saturating_sub(buffer.get_open_bytes() + count_surplus_bytes(unsent_bytes))
+    }
+}
+
+/// Returns the window for the whole segments of `byte_count`, and for one at least.
+pub(super) fn round_window(byte_count: usize) -> usize {
+    (byte_count - byte_count % SEGMENT_PAYLOAD_BYTES)
+        .next_multiple_of(WINDOW_UNIT_BYTES)
+        .max(MIN_WINDOW_BYTES)
+}
+
+/// Returns the `unsent_bytes` that count against the window. The others let a turn precede starvation.
+fn count_surplus_bytes(unsent_bytes: usize) -> usize {
+    unsent_bytes.saturating_sub(STARVED_BYTES * 3 / 2)
+}

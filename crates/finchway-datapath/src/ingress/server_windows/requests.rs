@@ -1,0 +1,189 @@
+//! Decides when a request leaves for its server, and which window it advertises for the answer.
+
+use std::{
+    cmp::Reverse,
+    time::{Duration, Instant},
+};
+
+use super::ServerWindows;
+use crate::{
+    SocketIo,
+    ingress::{
+        SEGMENT_PAYLOAD_BYTES, StreamInput,
+        budget::Lessee,
+        flow::{FlowState, ServerFlow, round_window},
+        receive_buffer::{
+            DEFAULT_WINDOW_BYTES, FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, MAX_FIRST_ANSWER_BYTES,
+            ReceiveBuffer,
+        },
+        request_queue::HeldRequest,
+    },
+    table::StreamKey,
+};
+
+/// After this long without traffic, a stream's next request may start a download.
+const IDLE_DURATION: Duration = Duration::from_secs(2);
+
+/// What the default receive buffer of Linux takes from a near server without a read.
+const NEAR_WINDOW_BYTES: usize = 2 * DEFAULT_WINDOW_BYTES;
+
+impl ServerWindows {
+    /// Call when the stream has data for its server. See [`StreamInput::is_request_held`].
+    pub fn handle_request(&mut self, input: &mut StreamInput, socket: &dyn SocketIo, now: Instant) {
+        let (Some(flow), buffer) = (&mut input.flow, &mut input.buffer) else {
+            return;
+        };
+        let pause = (flow.active_at.replace(now)).map_or(IDLE_DURATION, |time| now - time);
+        match flow.state {
+            FlowState::Withdrawing { window_bytes } if !socket.is_withdrawing_window() => {
+                flow.narrowed_bytes = socket.has_withdrawn_window().then_some(window_bytes);
+                self.await_response(flow, window_bytes, now);
+            }
+            FlowState::Idle | FlowState::Receiving
+                if pause >= IDLE_DURATION
+                    || (flow.answer_bytes > 0 && buffer.get_pending_bytes() == 0) =>
+            {
+                // The server may have had nothing to send before this data.
+                flow.refills.cancel_sample();
+                let has_paused = pause >= flow.refills.get_timeout() && !buffer.is_full();
+                let is_interactive = flow.answer_bytes <= FIRST_WINDOW_BYTES;
+                if pause >= IDLE_DURATION || (has_paused && !is_interactive) {
+                    flow.state = FlowState::RequestHeld;
+                    self.requests.push_request(HeldRequest {
+                        key: flow.key,
+                        held_at: now,
+                        is_first: flow.answer_bytes == 0,
+                        can_withdraw_window: socket.can_withdraw_window(),
+                    });
+                    if self.requests.has_backlog(now) {
+                        self.budget.anticipate_load(now);
+                    }
+                } else if has_paused || flow.has_message_ended(buffer) {
+                    // Turns leave a gap for an answer like the previous one. A correction afterwards
+                    // would take a round trip.
+                    let expected_bytes = usize::from(self.budget.is_loaded())
+                        * flow.answer_bytes.min(FIRST_WINDOW_BYTES);
+                    (self.budget).extend_lease(&mut flow.lease, expected_bytes, None, now);
+                    self.widen_window(flow, buffer, socket, now);
+                    flow.state = FlowState::Receiving;
+                    flow.idle_at = now + flow.refills.get_timeout();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns a stream, possibly closed, whose request is due for [`Self::release_request`].
+    pub fn pop_request(&mut self, now: Instant) -> Option<StreamKey> {
+        (self.compute_request_time(now)? <= now).then(|| self.requests.pop_request(now))?
+    }
+
+    pub(super) fn compute_request_time(&self, now: Instant) -> Option<Instant> {
+        let ready_at = self.budget.compute_ready_time(Lessee::Request, now);
+        (self.requests).get_next_timeout(ready_at, self.budget.get_rate(), now)
+    }
+
+    /// Leases the likely answer to a held request of `request_bytes`. The request may then be written,
+    /// unless it first waits for the withdrawal of its window.
+    pub fn release_request(
+        &mut self,
+        input: &mut StreamInput,
+        socket: &dyn SocketIo,
+        request_bytes: usize,
+        now: Instant,
+    ) {
+        let (Some(flow), buffer) = (&mut input.flow, &mut input.buffer) else {
+            return;
+        };
+        if flow.state != FlowState::RequestHeld {
+            return;
+        }
+        let is_overdue = self.budget.compute_ready_time(Lessee::Request, now) > now;
+        let rate = f64::from(!is_overdue) * self.budget.get_rate();
+        let window_bytes =
+            (buffer.get_max_open_bytes()).clamp(MAX_FIRST_ANSWER_BYTES, DEFAULT_WINDOW_BYTES);
+        let narrowed_bytes = match self.requests.compute_window_share(rate, now) {
+            // Few replies fit below a first flight, so such a window leaves the surge a margin.
+            share_bytes @ ..FIRST_FLIGHT_BYTES => Some(round_window(share_bytes / 2)),
+            // What an earlier transfer has left open.
+            share_bytes if buffer.get_open_bytes() > share_bytes.max(MAX_FIRST_ANSWER_BYTES) => {
+                Some(FIRST_WINDOW_BYTES)
+            }
+            _ => None,
+        };
+        // A request of one byte cannot be split, and a server that is sending would lose segments.
+        let narrowed_bytes = narrowed_bytes.filter(|&byte_count| {
+            request_bytes > 1
+                && buffer.get_unread_bytes() == 0
+                && socket.start_window_withdrawal(byte_count)
+        });
+        let window_bytes = narrowed_bytes.unwrap_or(window_bytes);
+        let expected_bytes =
+            (self.requests.answers.predict_fraction(1.0, now) * window_bytes as f64) as usize;
+        // Overdue requests would accumulate a debt without a bound.
+        if !is_overdue {
+            (self.budget).extend_lease(&mut flow.lease, expected_bytes, Some(Lessee::Request), now);
+        }
+        if narrowed_bytes.is_some() {
+            if window_bytes < FIRST_FLIGHT_BYTES {
+                self.requests.record_surge(now);
+            }
+            flow.start_answer(window_bytes);
+            flow.state = FlowState::Withdrawing { window_bytes };
+        } else {
+            self.widen_window(flow, buffer, socket, now);
+            self.await_response(flow, window_bytes, now);
+        }
+    }
+
+    /// Ends the wait for the answer to a held request, if there is one.
+    pub(super) fn finish_answer(&mut self, flow: &mut ServerFlow, now: Instant) {
+        if let FlowState::AwaitingResponse {
+            window_bytes,
+            released_at,
+        } = flow.state
+        {
+            // An answer that has reached the advertised window goes on as its ACKs return.
+            let fraction = if flow.answer_bytes + SEGMENT_PAYLOAD_BYTES
+                > FIRST_WINDOW_BYTES.min(window_bytes)
+            {
+                1.0
+            } else {
+                flow.answer_bytes as f64 / window_bytes as f64
+            };
+            self.requests
+                .answers
+                .record_answer(fraction, released_at, now);
+            flow.state = FlowState::Receiving;
+        }
+    }
+
+    fn await_response(&mut self, flow: &mut ServerFlow, window_bytes: usize, now: Instant) {
+        self.requests.answers.record_request();
+        flow.state = FlowState::AwaitingResponse {
+            released_at: now,
+            window_bytes,
+        };
+        flow.idle_at = now + flow.get_idle_timeout();
+        self.timers.push(Reverse((flow.idle_at, flow.key)));
+    }
+
+    /// Lets the next answer have what plain TCP would take before the server can close.
+    fn widen_window(
+        &self,
+        flow: &mut ServerFlow,
+        buffer: &mut ReceiveBuffer,
+        socket: &dyn SocketIo,
+        now: Instant,
+    ) {
+        let window_bytes = if flow.is_near() && !self.requests.has_backlog(now) {
+            NEAR_WINDOW_BYTES.min(flow.memory_limit_bytes)
+        } else {
+            FIRST_WINDOW_BYTES
+        };
+        // A socket that rejects this has failed, which its next read or write reports.
+        let _ = buffer.widen_window(socket, window_bytes);
+        flow.start_answer(buffer.get_open_bytes().max(FIRST_WINDOW_BYTES));
+        flow.read_at = None;
+    }
+}

@@ -1,0 +1,222 @@
+//! When requests leave for their servers, and which windows they advertise.
+
+use super::server_model::{ENDLESS, Exit, RATE};
+use crate::{
+    ingress::{
+        receive_buffer::{FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES},
+        to_wire_bytes,
+    },
+    table::StreamKey,
+};
+
+fn run_in_both_modes(test: impl Fn(Exit)) {
+    for has_privilege in [false, true] {
+        println!("has_privilege: {has_privilege}");
+        test(Exit::with_privilege(has_privilege));
+    }
+}
+
+fn assert_first_flights(exit: &Exit, keys: &[StreamKey]) {
+    let windows = Vec::from_iter(
+        keys.iter()
+            .map(|&key| exit.streams[key].request_window_bytes),
+    );
+    assert!(
+        windows
+            .iter()
+            .all(|&byte_count| byte_count >= FIRST_FLIGHT_BYTES),
+        "a request admits less than a first flight: {windows:?}"
+    );
+}
+
+/// Opens streams one by one. Each exchanges 200 bytes, and then stays idle.
+fn open_used_streams(exit: &mut Exit, stream_count: usize) -> Vec<StreamKey> {
+    let keys = Vec::from_iter((0..stream_count).map(|_| {
+        exit.run_for(10);
+        exit.send_request(20, 200)
+    }));
+    exit.run_for(2500);
+    keys
+}
+
+#[test]
+fn simultaneous_requests_on_a_new_exit_each_admit_a_first_flight() {
+    for round_trip_milliseconds in [2, 10, 100] {
+        run_in_both_modes(|mut exit| {
+            exit.set_rate(1e6, 1e6);
+            let keys = [(); 30].map(|()| exit.send_request(round_trip_milliseconds, 12_000));
+            exit.run_for(1000);
+            assert_first_flights(&exit, &keys);
+        });
+    }
+}
+
+#[test]
+fn a_single_request_admits_a_first_flight_on_a_full_exit() {
+    for rate in [RATE / 20.0, RATE] {
+        run_in_both_modes(|mut exit| {
+            exit.set_rate(rate, rate);
+            let keys = Vec::from_iter((0..(rate / 2500.0) as usize).map(|_| exit.open_stream(10)));
+            for &key in &keys[..10] {
+                exit.repeat_request(key, 12_000);
+                exit.run_for(300);
+            }
+            assert_first_flights(&exit, &keys[..10]);
+        });
+    }
+}
+
+#[test]
+fn a_window_that_shrank_during_one_answer_admits_a_first_flight_of_the_next() {
+    run_in_both_modes(|mut exit| {
+        (0..100).for_each(|_| _ = exit.send_request(10, ENDLESS));
+        exit.run_for(3000);
+        let key = exit.send_request(10, 100_000);
+        exit.run_for(4000);
+        assert!(exit.streams[key].get_window_bytes() < FIRST_FLIGHT_BYTES);
+        exit.repeat_request(key, 0);
+        exit.run_for(100);
+        assert_first_flights(&exit, &[key]);
+    });
+}
+
+#[test]
+fn used_streams_that_wake_together_each_progress_every_second_with_the_privilege() {
+    let mut exit = Exit::with_privilege(true);
+    let keys = open_used_streams(&mut exit, 500);
+    keys.iter()
+        .for_each(|&key| exit.repeat_request(key, ENDLESS));
+    for _ in 0..4 {
+        let byte_counts = Vec::from_iter(keys.iter().map(|&key| exit.streams[key].received_bytes));
+        let max_queue = exit.run_for(900);
+        assert!(max_queue < 25.0, "the downlink queued {max_queue} ms");
+        for (&key, byte_count) in keys.iter().zip(byte_counts) {
+            assert!(exit.streams[key].received_bytes > byte_count);
+        }
+    }
+}
+
+#[test]
+fn used_streams_that_wake_together_keep_their_windows_and_build_no_queue_without_the_privilege() {
+    const STREAM_COUNT: usize = 250;
+    const ANSWER_BYTES: usize = 40_000;
+    let mut exit = Exit::new();
+    let keys = open_used_streams(&mut exit, STREAM_COUNT);
+    keys.iter()
+        .for_each(|&key| exit.repeat_request(key, ANSWER_BYTES));
+    let line_seconds = to_wire_bytes(STREAM_COUNT * ANSWER_BYTES) / RATE;
+    let max_queue = exit.run_for((1250.0 * line_seconds) as usize);
+    assert!(max_queue < 25.0, "the downlink queued {max_queue} ms");
+    assert_eq!(
+        exit.count_received_bytes(),
+        STREAM_COUNT * (200 + ANSWER_BYTES)
+    );
+    assert_first_flights(&exit, &keys);
+}
+
+#[test]
+fn streams_that_wake_together_repeatedly_build_no_queue() {
+    for (answer_bytes, interval) in [(40_000, 2500), (40_000, 5000), (12_000, 4000)] {
+        run_in_both_modes(|mut exit| {
+            let keys = [(); 100].map(|()| exit.send_request(20, answer_bytes));
+            for _ in 0..4 {
+                let max_queue = exit.run_for(interval);
+                assert!(max_queue < 40.0, "{answer_bytes} {interval}: {max_queue}");
+                for key in keys {
+                    let stream = &exit.streams[key];
+                    assert_eq!(stream.received_bytes, stream.answer_bytes);
+                    exit.repeat_request(key, answer_bytes);
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn running_downloads_move_during_a_surge_of_requests() {
+    run_in_both_modes(|mut exit| {
+        let keys = [(); 20].map(|()| exit.send_request(10, ENDLESS));
+        exit.run_for(3000);
+        for _ in 0..20 {
+            (0..30).for_each(|_| _ = exit.send_request(10, ENDLESS));
+            exit.run_for(5);
+        }
+        let previous_bytes = keys.map(|key| exit.streams[key].received_bytes);
+        exit.run_for(750);
+        for (key, byte_count) in keys.into_iter().zip(previous_bytes) {
+            assert!(exit.streams[key].received_bytes > byte_count);
+        }
+    });
+}
+
+#[test]
+fn requests_to_a_server_that_never_answers_delay_no_later_request() {
+    run_in_both_modes(|mut exit| {
+        (0..600).for_each(|_| _ = exit.send_request(10, 0));
+        exit.run_for(20);
+        let later_key = exit.send_request(10, 0);
+        exit.run_for(16);
+        assert!(!exit.is_request_held(later_key));
+    });
+}
+
+#[test]
+fn small_answers_let_more_requests_pass() {
+    run_in_both_modes(|mut exit| {
+        let keys = [(); 500].map(|()| exit.send_request(10, 200));
+        exit.run_for(700);
+        assert!(!keys.iter().any(|&key| exit.is_request_held(key)));
+    });
+}
+
+#[test]
+fn occasional_requests_are_not_held_while_links_fill_the_downlink() {
+    let mut exit = Exit::new();
+    let run_with_link_input = |exit: &mut Exit, milliseconds: usize| {
+        for _ in 0..milliseconds {
+            (exit.servers.budget).charge_input(1.1 * RATE / 1000.0, exit.now);
+            exit.run_for(1);
+        }
+    };
+    run_with_link_input(&mut exit, 1000);
+    for _ in 0..10 {
+        let key = exit.send_request(10, 2000);
+        run_with_link_input(&mut exit, 5);
+        assert!(!exit.is_request_held(key));
+        run_with_link_input(&mut exit, 100);
+    }
+}
+
+#[test]
+fn a_near_server_finds_the_buffer_of_plain_tcp_for_each_answer() {
+    let mut exit = Exit::new();
+    let key = exit.open_stream(0);
+    for _ in 0..3 {
+        exit.repeat_request(key, 60_000);
+        exit.run_for(300);
+        assert!(exit.streams[key].request_window_bytes > 120_000);
+    }
+}
+
+#[test]
+fn near_servers_in_a_surge_get_only_the_first_window() {
+    let mut exit = Exit::new();
+    let keys = [(); 30].map(|()| exit.send_request(0, ENDLESS));
+    let max_queue = exit.run_for(300);
+    assert!(max_queue < 25.0, "{max_queue}");
+    assert_eq!(
+        exit.streams[keys[20]].request_window_bytes,
+        FIRST_WINDOW_BYTES
+    );
+}
+
+/// Known issue: a server that closes with unread input loses what a withdrawn window does not admit.
+/// If this no longer panics, remove the issue from the README.
+#[test]
+#[should_panic(expected = "admits less than a first flight")]
+fn requests_of_a_surge_each_admit_a_first_flight_with_the_privilege() {
+    let mut exit = Exit::with_privilege(true);
+    let keys = [(); 300].map(|()| exit.send_request(10, 12_000));
+    exit.run_for(3000);
+    assert_first_flights(&exit, &keys);
+}
