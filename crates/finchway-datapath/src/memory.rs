@@ -19,8 +19,8 @@ pub const LINK_STATE_BYTES: u64 = 10_240;
 /// The rest of the limit is headroom for minimum windows, of which only a client's are reserved.
 const MAX_ELASTIC_PERCENT: usize = 50;
 
-/// From these totals of elastic memory and state, windows and buffers stop growing, resend buffers fall
-/// to their minimum, and new streams are refused.
+/// From these totals of elastic memory and state, windows and backlogs stop growing, the buffers of sent
+/// bytes fall to their minimum, and new streams are refused.
 const MAX_GROWTH_PERCENT: usize = 70;
 const MAX_RESEND_PERCENT: usize = 75;
 const MAX_ADMISSION_PERCENT: usize = 80;
@@ -273,12 +273,12 @@ impl MemoryAccount {
             .min(self.totals.limit / 100 * MAX_ELASTIC_PERCENT);
     }
 
-    /// Returns how much one queue or buffer of this process may grow now: a part of what is free.
-    pub fn get_spare_bytes(&self) -> usize {
+    /// Returns how much one queue may grow now: a part of what is free.
+    fn get_spare_bytes(&self) -> usize {
         self.get_elastic_pool().free_bytes / GROWTH_DIVISOR
     }
 
-    /// As [`Self::get_spare_bytes`], for the windows of a stream that holds `charge`.
+    /// Returns how much the windows of a stream that holds `charge` may grow.
     pub fn get_spare_window_bytes(&self, charge: Charge) -> usize {
         let [elastic_share, tcp_share] = self.get_window_pools().map(Pool::compute_share);
         (elastic_share.saturating_sub(charge.sum_elastic_bytes()))
@@ -287,24 +287,45 @@ impl MemoryAccount {
 
     /// Returns how many bytes `sender` may take from its socket now.
     pub fn poll_read_size(&self, sender: &mut StreamSender) -> usize {
-        // A stream that lacks credit keeps its latest read, so one read takes no more than a share.
-        let share_bytes = self.get_elastic_pool().compute_share();
-        let mut spare_bytes = self.get_spare_bytes().min(share_bytes.max(MIN_READ_BYTES));
-        // The peer acknowledges less only lazily, unless it is asked to at the cost of more cells.
-        if sender.get_buffered_bytes() < ACKNOWLEDGEMENT_THRESHOLD as usize
-            && self.totals.sum_elastic_bytes()
-                < self.totals.compute_elastic_limit(MAX_RESEND_PERCENT)
-        {
-            spare_bytes = spare_bytes.max(MIN_READ_BYTES);
+        let buffered_bytes = sender.get_buffered_bytes();
+        let compute_spare_bytes = |pool: Pool| pool.compute_share().saturating_sub(buffered_bytes);
+        let mut spare_bytes = compute_spare_bytes(self.get_elastic_pool());
+        let pool = Pool::new(
+            self.totals.compute_elastic_limit(MAX_RESEND_PERCENT),
+            self.totals.sum_elastic_bytes(),
+        );
+        if pool.free_bytes > 0 {
+            // These need no new memory for long, so they are allowed although backlogs fill the rest.
+            let transient_bytes = (compute_spare_bytes(pool).max(self.get_spare_bytes()))
+                .min(sender.get_transient_bytes());
+            spare_bytes = (spare_bytes.max(transient_bytes)).max(sender.get_replaceable_bytes());
+            // The peer acknowledges less only lazily, unless it is asked to at the cost of more cells.
+            if buffered_bytes < ACKNOWLEDGEMENT_THRESHOLD as usize {
+                spare_bytes = spare_bytes.max(MIN_READ_BYTES);
+            }
         }
         sender.poll_read_size(spare_bytes)
     }
 
-    /// Returns the memory for the receive window of a stream that holds `charge`.
-    pub fn get_window_memory(&self, charge: Charge) -> WindowMemory {
+    /// Returns the memory for the receive window of a stream that holds `charge`. Up to `proven_bytes`, a
+    /// reader that keeps up may use the memory that backlogs cannot take.
+    pub fn get_window_memory(&self, charge: Charge, proven_bytes: usize) -> WindowMemory {
+        let totals = &self.totals;
+        let pools = [
+            Pool::new(
+                totals.compute_elastic_limit(MAX_GROWTH_PERCENT),
+                totals.sum_elastic_bytes(),
+            ),
+            Pool::new(totals.tcp_limit / 100 * MAX_GROWTH_PERCENT, totals.socket),
+        ];
+        let window_bytes = pools
+            .map(Pool::compute_share)
+            .into_iter()
+            .fold(proven_bytes, usize::min);
         WindowMemory {
             max_base_bytes: self.get_base_window_limit(),
-            spare_bytes: self.get_spare_window_bytes(charge),
+            spare_bytes: (self.get_spare_window_bytes(charge))
+                .max(window_bytes.saturating_sub(charge.socket)),
         }
     }
 
@@ -347,7 +368,7 @@ impl MemoryAccount {
         Some(compute_part(limit, own_bytes, total_bytes))
     }
 
-    /// As [`Self::get_spare_bytes`], for a channel of a worker that sends `rate` bytes per second.
+    /// Returns how much a channel's window may grow, at a worker that sends `rate` bytes per second.
     pub fn get_spare_queue_bytes(&self, rate: u64, ready_flow_count: usize) -> usize {
         let limit = ((rate as f64 * STANDING_QUEUE_SECONDS) as usize)
             .min(ready_flow_count * STANDING_QUEUE_BYTES_PER_FLOW)
@@ -423,6 +444,26 @@ mod tests {
         assert_eq!(grow_buffer(0), 50);
         assert_eq!(grow_buffer(30_000_000), 35);
         assert_eq!(grow_buffer(70_000_000), 0);
+    }
+
+    #[test]
+    fn a_stream_with_credit_reads_although_backlogs_fill_the_elastic_memory() {
+        let mut account = MemoryAccount::default();
+        account.synchronize_with(&MemoryBudget::new(512 << 20), 0, 0);
+        let charge = Charge {
+            used: 256 << 20,
+            ..Charge::default()
+        };
+        account.replace_charge(&mut Charge::default(), charge);
+        let mut sender = StreamSender::new(256 << 10, std::time::Instant::now());
+        sender.expect_acknowledgement_on_receipt();
+        sender.push_data(&[0; 100_000]);
+        for (credit_limit, expected_bytes) in [(100_000, 0), (300_000, 200_000)] {
+            sender
+                .handle_acknowledgement(0, Some(credit_limit))
+                .unwrap();
+            assert_eq!(account.poll_read_size(&mut sender), expected_bytes);
+        }
     }
 
     #[test]

@@ -25,6 +25,9 @@ pub(super) const STARVED_BYTES: usize = CellSize::Large.to_bytes();
 /// buffer is free, and a peer must not wait long for that.
 const MAX_AUTOTUNED_BYTES: usize = 4 << 20;
 
+/// Linux can enlarge a buffer about this much between two checks of its size.
+const MAX_AUTOTUNING_FACTOR: usize = 8;
+
 #[derive(Debug)]
 pub(crate) struct StreamInput {
     pub(super) buffer: ReceiveBuffer,
@@ -125,7 +128,7 @@ impl StreamInput {
         }
         let is_stopped = self.has_loopback_peer
             || (socket.read_receive_buffer_size()).is_ok_and(|size| {
-                size >= MAX_AUTOTUNED_BYTES || 2 * size > KERNEL_BUFFER_BYTES + spare_bytes
+                size >= MAX_AUTOTUNED_BYTES || MAX_AUTOTUNING_FACTOR * size > spare_bytes
             });
         self.buffer.stop_growth(socket, is_stopped);
     }

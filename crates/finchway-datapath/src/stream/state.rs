@@ -65,14 +65,16 @@ impl StreamState {
             Side::Far(_) => (DOWNLOAD_WINDOW, UPLOAD_WINDOW),
         };
         let mut receiver = StreamReceiver::new(receive_window, now);
-        if let Side::Client(_) = side {
-            receiver.acknowledge_on_receipt();
+        let mut sender = StreamSender::new(send_window, now);
+        match side {
+            Side::Client(_) => receiver.acknowledge_on_receipt(),
+            Side::Far(_) => sender.expect_acknowledgement_on_receipt(),
         }
         Box::new(Self {
             locator,
             epoch: 0,
             side,
-            sender: StreamSender::new(send_window, now),
+            sender,
             receiver,
             traffic: StreamTraffic::new(now),
             connection: None,

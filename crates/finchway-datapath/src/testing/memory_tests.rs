@@ -43,10 +43,7 @@ fn time_download(case: &mut Case) -> Duration {
 
 /// Returns the case, once it has checked the speed of a download beside the stalled uploads.
 fn stall_uploads(upload_count: usize, stall_duration: Duration) -> Case {
-    let mut case = Case::new(&mut Choices(&[]));
-    case.network.nodes[EXIT]
-        .shared
-        .set_memory_limit(EXIT_MEMORY);
+    let mut case = create_case(EXIT, EXIT_MEMORY);
     time_download(&mut case);
     run_for(&mut case, Duration::from_secs(20));
     let expected_duration = time_download(&mut case);
@@ -90,6 +87,22 @@ fn only_the_largest_of_too_many_stalled_uploads_are_reset() {
         .filter(|(_, server)| server.outcome == Some(Outcome::Reset))
         .count();
     assert!((1..50).contains(&reset_count), "reset_count {reset_count}");
+}
+
+#[test]
+fn a_fast_reader_gets_a_window_although_backlogs_fill_the_elastic_memory() {
+    let mut case = create_case(CLIENT, 128 << 20);
+    let idle_duration = time_download(&mut case);
+    open_idle_streams(&mut case, CLIENT, (1 << 20, 1), 200);
+    // Together, the receive buffers of these uploads exceed half of the limit.
+    run_slow_readers(&mut case, 4);
+    case.network.server_write_limit = usize::MAX;
+    assert!(case.network.nodes[CLIENT].shared.get_load().queue_memory > 64 << 20);
+    let duration = time_download(&mut case);
+    assert!(
+        duration < 8 * idle_duration,
+        "{duration:?}, idle {idle_duration:?}"
+    );
 }
 
 /// Returns what an exit receives in 20 s of an upload whose server has slowed down to 30 kB/s.

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     ProtocolError,
-    credit::{IDLE_TIMEOUT, MAX_WINDOW},
+    credit::{FAST_SHRINK_DIVISOR, IDLE_TIMEOUT, MAX_WINDOW},
     message::{Message, PayloadWriter, ResumePoint, StreamId, StreamMessage},
 };
 
@@ -29,6 +29,8 @@ pub struct StreamSender {
     next_offset: u64,
     /// The highest `next_offset` on any circuit.
     sent_offset: u64,
+    replaceable_bytes: usize,
+    is_acknowledged_on_receipt: bool,
     is_ended: bool,
     is_end_held: bool,
     /// `buffer` has been released, and nothing more is sent.
@@ -61,6 +63,8 @@ impl StreamSender {
             acknowledged_offset: 0,
             next_offset: 0,
             sent_offset: 0,
+            replaceable_bytes: 0,
+            is_acknowledged_on_receipt: false,
             is_ended: false,
             is_end_held: false,
             is_discarded: false,
@@ -78,8 +82,14 @@ impl StreamSender {
         }
     }
 
+    /// Call if the peer uses [`acknowledge_on_receipt`](super::StreamReceiver::acknowledge_on_receipt).
+    pub fn expect_acknowledgement_on_receipt(&mut self) {
+        self.is_acknowledged_on_receipt = true;
+    }
+
     pub fn push_data(&mut self, data: &[u8]) {
         debug_assert!(!self.is_ended);
+        self.replaceable_bytes = self.replaceable_bytes.saturating_sub(data.len());
         self.buffer.push_data(data);
     }
 
@@ -154,6 +164,8 @@ impl StreamSender {
         self.check_offset(offset)?;
         self.skip_to(offset);
         self.buffer.release_before(offset);
+        let byte_count = (offset - self.acknowledged_offset) as usize;
+        self.replaceable_bytes += byte_count - byte_count / FAST_SHRINK_DIVISOR;
         self.acknowledged_offset = offset;
         if let Some(credit_limit) = credit_limit {
             self.set_credit_limit(credit_limit);
@@ -238,6 +250,8 @@ impl StreamSender {
                 .saturating_sub(self.next_offset + u64::from(kept_bytes));
             self.credit_to_return = surplus.min(MAX_WINDOW.into()) as u32;
             self.credit_limit -= u64::from(self.credit_to_return);
+            // An idle writer leaves its memory to others.
+            self.replaceable_bytes = self.replaceable_bytes.min(self.get_buffered_bytes());
         }
     }
 
@@ -252,6 +266,20 @@ impl StreamSender {
             .saturating_sub(self.paced_credit.unwrap_or(0))
             .min(self.unconfirmed_limit.unwrap_or(u64::MAX));
         self.get_unsent_bytes() - self.count_bytes_from(limit.max(self.next_offset))
+    }
+
+    /// Returns how many more bytes would leave the buffer within a round trip, whatever their reader does.
+    pub fn get_transient_bytes(&self) -> usize {
+        let credit = self
+            .credit_limit
+            .saturating_sub(self.buffer.get_end_offset());
+        usize::from(self.is_acknowledged_on_receipt) * credit.min(MAX_WINDOW.into()) as usize
+    }
+
+    /// Returns how many bytes may replace acknowledged ones in a buffer that has to shrink. One that only
+    /// drained would block its writer for as long as that takes.
+    pub fn get_replaceable_bytes(&self) -> usize {
+        self.replaceable_bytes
     }
 
     /// Returns the bytes that are unsent or unacknowledged.

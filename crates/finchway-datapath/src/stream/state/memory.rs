@@ -10,12 +10,23 @@ use crate::memory::{Charge, MemoryAccount};
 /// Less does not show that the stream's reader is still reading.
 const MIN_PROGRESS_BYTES: usize = 32 * 1024;
 
+/// The capacity that a full minimum window takes. It counts as part of the socket's buffers, where it
+/// usually is, so that no stream is evicted for credit that every stream has.
+const MIN_RECEIVE_BUFFER_BYTES: usize = MIN_WINDOW as usize / 8 * 9;
+
 /// A smaller estimate of the send buffer is neither charged nor measured, which saves a system call for
 /// most messages of a session.
 const MIN_SEND_BUFFER_BYTES: usize = 2 * 1024;
 
 /// The send buffer is measured after this many written bytes, so that the estimate stays close.
 const MEASUREMENT_INTERVAL_BYTES: usize = 64 * 1024;
+
+/// Without spare memory, a window may still be this part of what its reader has taken since it last
+/// blocked. A slow reader's socket absorbs about 128 KiB at once, which must earn little.
+const PROVEN_WINDOW_DIVISOR: u64 = 4;
+
+/// 40 Mbit/s over 100 ms.
+const MAX_PROVEN_WINDOW_BYTES: u64 = 512 * 1024;
 
 #[derive(Default)]
 pub(super) struct BufferUsage {
@@ -25,6 +36,9 @@ pub(super) struct BufferUsage {
     /// Of the data toward the peer, and of the data toward the socket's peer.
     data_ages: [BufferAge; 2],
     progress_age: BufferAge,
+    /// The confirmed offset of the latest timer, and of the latest one that found the reader blocked.
+    confirmed_offset: u64,
+    backlog_offset: u64,
 }
 
 impl BufferUsage {
@@ -81,11 +95,12 @@ impl StreamState {
         let kernel_bytes = self.connection.as_ref().map_or(0, |connection| {
             connection.input.get_chargeable_bytes() + self.usage.estimate_send_buffer_bytes()
         });
+        let buffer_bytes = receiver.get_allocated_bytes();
+        let min_buffer_bytes = buffer_bytes.min(MIN_RECEIVE_BUFFER_BYTES);
+        let credit_bytes = window_bytes.saturating_sub(buffer_bytes.max(MIN_WINDOW as usize));
         let charge = Charge {
-            used: self.sender.get_allocated_bytes() + receiver.get_allocated_bytes(),
-            socket: kernel_bytes
-                + window_bytes
-                    .saturating_sub(receiver.get_allocated_bytes().max(MIN_WINDOW as usize)),
+            used: self.sender.get_allocated_bytes() + buffer_bytes - min_buffer_bytes,
+            socket: kernel_bytes + min_buffer_bytes + credit_bytes,
             // Most streams download, and a client has far fewer of them than an exit.
             guaranteed: usize::from(is_client) * MIN_WINDOW as usize,
             ..Charge::default()
@@ -101,9 +116,10 @@ impl StreamState {
         now: Instant,
     ) {
         self.usage.written_bytes += byte_count;
-        let window_memory = memory.get_window_memory(self.charge);
+        let window_memory = self.get_window_memory(memory);
         if self.usage.written_bytes >= MEASUREMENT_INTERVAL_BYTES
-            || self.receiver.get_unreleased_bytes() > window_memory.spare_bytes
+            || (self.receiver.get_unreleased_bytes() > window_memory.spare_bytes
+                && self.usage.estimate_send_buffer_bytes() > MIN_WINDOW as usize)
         {
             self.measure_send_buffer();
         }
@@ -114,7 +130,7 @@ impl StreamState {
     /// drained, so call this several times a second.
     pub fn maintain_buffers(&mut self, memory: &MemoryAccount, now: Instant) {
         self.measure_send_buffer();
-        self.release_delivered_bytes(memory.get_window_memory(self.charge), now);
+        self.release_delivered_bytes(self.get_window_memory(memory), now);
         if memory.needs_idle_credit() && self.is_confirmed() && self.receiver.poll_reclaim(now) {
             self.sender.request_reclaim();
         }
@@ -125,6 +141,12 @@ impl StreamState {
             (self.get_confirmed_offset(), self.count_transferred_bytes());
         let unconfirmed_bytes =
             self.usage.estimate_send_buffer_bytes() + self.receiver.get_undelivered_bytes();
+        if unconfirmed_bytes > MIN_WINDOW as usize
+            && self.usage.confirmed_offset == confirmed_offset
+        {
+            self.usage.backlog_offset = confirmed_offset;
+        }
+        self.usage.confirmed_offset = confirmed_offset;
         let [sent_age, received_age] = &mut self.usage.data_ages;
         let sender = &self.sender;
         sent_age.update(
@@ -134,6 +156,12 @@ impl StreamState {
         );
         received_age.update(confirmed_offset, unconfirmed_bytes, now);
         (self.usage.progress_age).update(transferred_bytes, MIN_PROGRESS_BYTES, now);
+    }
+
+    fn get_window_memory(&self, memory: &MemoryAccount) -> WindowMemory {
+        let byte_count = (self.get_confirmed_offset()).saturating_sub(self.usage.backlog_offset);
+        let proven_bytes = (byte_count / PROVEN_WINDOW_DIVISOR).min(MAX_PROVEN_WINDOW_BYTES);
+        memory.get_window_memory(self.charge, proven_bytes as usize)
     }
 
     fn measure_send_buffer(&mut self) {
@@ -148,7 +176,9 @@ impl StreamState {
     }
 
     fn release_delivered_bytes(&mut self, memory: WindowMemory, now: Instant) {
-        let socket_bytes = self.usage.estimate_send_buffer_bytes();
+        // The socket's peer may delay its ACK until more data arrives, which needs this credit.
+        let socket_bytes =
+            (self.usage.estimate_send_buffer_bytes()).saturating_sub(MIN_WINDOW as usize);
         (self.receiver).release_delivered_bytes(socket_bytes, memory, now);
     }
 
