@@ -23,7 +23,7 @@ impl Collector for MetricsCollector {
             ("streams_open", "Streams that end here, attached or not", total.stream_count),
             ("uplink_estimate_bytes_per_second", "The uplink's estimated rate", uplink.get_rate()),
             ("downlink_estimate_bytes_per_second", "The limit on input, or 0 until the downlink has held a queue", self.0.get_downlink().get_measured_rate().unwrap_or(0)),
-            ("queue_memory_bytes", "Circuit queues and stream buffers", self.0.get_load().queue_memory),
+            ("queue_memory_bytes", "Circuit queues, stream buffers in the process and the kernel, and reserved credit", self.0.get_load().queue_memory),
             ("kernel_unsent_bytes", "Unsent bytes in kernel send buffers", total.kernel_unsent_bytes),
         ];
         for (name, help, value) in gauges {

@@ -24,6 +24,7 @@ use tokio::sync::oneshot;
 
 use super::{CircuitAcceptor, Link, Stream};
 use crate::{
+    host_memory::{check_queue_memory, compute_default_queue_memory},
     inbox::{Inboxes, Request},
     linux_socket::LinuxSocket,
     metrics::MetricsCollector,
@@ -52,7 +53,7 @@ impl Default for DataPathSettings {
         Self {
             scheduler: SchedulerKind::default(),
             bandwidth_rate: None,
-            max_queue_memory: 512 << 20,
+            max_queue_memory: compute_default_queue_memory(),
             worker_threads: 1,
             is_relay: false,
             extensions: ExtensionSet::all(),
@@ -73,6 +74,7 @@ struct Workers {
 impl DataPath {
     pub fn start(settings: &DataPathSettings) -> io::Result<Self> {
         crate::tcp_info::check_kernel_support()?;
+        check_queue_memory(settings.max_queue_memory);
         let polls = (0..settings.worker_threads.max(1)).map(|_| mio::Poll::new());
         let polls = polls.collect::<io::Result<Vec<_>>>()?;
         crate::listener::reserve_worker_descriptors(polls.len());

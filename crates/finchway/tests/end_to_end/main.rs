@@ -15,6 +15,7 @@ mod full_disk;
 mod library;
 mod many_machines;
 mod membership;
+mod memory_limits;
 mod observability;
 mod operation;
 mod plain_http;
