@@ -2,7 +2,7 @@
 //!
 //! A command for a link, circuit or stream that has closed does nothing.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use finchway_protocol::{
     ProtocolError,
@@ -19,8 +19,8 @@ use crate::{
     circuit::cell_queue::CellBatch,
     history::ChannelName,
     memory::Permit,
-    socket::{Pacing, Socket},
-    stream::state::StreamState,
+    socket::Pacing,
+    stream::{io::StreamIo, state::StreamState},
     table::{Address, ChannelKey, LinkKey},
 };
 
@@ -80,10 +80,13 @@ pub enum StreamCommand {
     Attach { circuit: Address, attach_count: u32 },
     /// Answers [`CircuitUpdate::StreamRequested`](crate::CircuitUpdate::StreamRequested).
     Connect {
-        socket: Socket,
+        io: Arc<dyn StreamIo>,
+        /// Only a socket can be paced.
         pacing: Pacing,
         permit: Permit,
     },
+    /// The readiness of a [`StreamIo`] without a socket has changed.
+    Wake,
     /// Resets the stream once its socket has taken what was received.
     Fail(ResetReason),
     /// Like `Fail`, and a client keeps the stream until its far end has confirmed the reset.
@@ -102,11 +105,11 @@ pub enum StreamCommand {
 pub struct NewStream {
     /// Names the stream in commands and effects. Never sent to a peer.
     pub locator: StreamToken,
-    pub socket: Socket,
+    pub io: Arc<dyn StreamIo>,
     pub target: Target,
-    /// Stream bytes that have already been read from `socket`.
+    /// Stream bytes that have already been read from `io`.
     pub early_data: Vec<u8>,
-    /// Written to `socket` when the stream first opens, before any stream byte.
+    /// Written to `io` when the stream first opens, before any stream byte.
     pub success_reply: Vec<u8>,
 }
 

@@ -45,5 +45,8 @@ pub use settings::EngineSettings;
 pub use shared::{DataPathStatus, Load, Shared};
 pub use socket::{Pacing, Readiness, Socket, SocketIo, SocketOption};
 pub use statistics::{EvictionReason, Statistics};
-pub use stream::client_end::{StreamEvent, StreamUpdate};
+pub use stream::{
+    client_end::{StreamEvent, StreamUpdate},
+    io::{EventSource, ReadinessSource, StreamIo, TcpStreamIo},
+};
 pub use table::{Address, ChannelKey, LinkKey};

@@ -6,6 +6,7 @@ pub(crate) mod connection;
 mod drain;
 pub(crate) mod ending;
 pub(crate) mod far_end;
+pub(crate) mod io;
 pub(crate) mod registry;
 pub(crate) mod state;
 pub(crate) mod traffic;

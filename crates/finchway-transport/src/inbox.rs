@@ -8,7 +8,8 @@ use std::{
 };
 
 use finchway_datapath::{
-    Command, LinkKey, Shared, Socket, StreamCommand, StreamEvent, StreamUpdate, tls::RecordLayer,
+    Command, LinkKey, Shared, Socket, StreamCommand, StreamEvent, StreamIo, StreamUpdate,
+    tls::RecordLayer,
 };
 use finchway_protocol::{
     extension::{ExtensionScope, ExtensionSet},
@@ -21,7 +22,9 @@ use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Circuit, CircuitAcceptor, Link, window_withdrawal::WindowWithdrawer};
+use crate::{
+    Circuit, CircuitAcceptor, Link, LocalStream, local_stream, window_withdrawal::WindowWithdrawer,
+};
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
 
@@ -110,6 +113,21 @@ impl Inboxes {
         if let Some(worker) = self.shared.find_stream_worker(token) {
             self.post_command(worker, Command::Stream(token, command));
         }
+    }
+
+    /// Returns both ends of an in-process connection for the stream `token`.
+    pub fn create_local_pair(
+        self: &Arc<Self>,
+        token: StreamToken,
+    ) -> (LocalStream, Arc<dyn StreamIo>) {
+        // A queued command holds the data path's end, which must not keep the queues alive.
+        let inboxes = Arc::downgrade(self);
+        let (application, io) = local_stream::create_pair(move || {
+            if let Some(inboxes) = inboxes.upgrade() {
+                inboxes.post_to_stream(token, StreamCommand::Wake);
+            }
+        });
+        (application, Arc::new(io))
     }
 
     /// Exchanges the worker's queued requests with the empty `buffer`.

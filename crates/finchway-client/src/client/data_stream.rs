@@ -8,10 +8,9 @@ use std::{
 };
 
 use finchway_protocol::message::{Target, TargetKind};
-use finchway_transport::socket_pair::create_socket_pair;
+use finchway_transport::LocalStream;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::TcpStream,
     sync::SetOnce,
 };
 
@@ -25,7 +24,7 @@ type ResultCell = SetOnce<Result<(), StreamFailure>>;
 /// An open stream. It survives the loss of its circuit, and ends as a TCP connection does: a shutdown
 /// closes only the sending direction, and a broken stream gives an error after all received data.
 pub struct DataStream {
-    io: TcpStream,
+    io: LocalStream,
     result: Arc<ResultCell>,
 }
 
@@ -47,10 +46,13 @@ impl ClientCore {
         target: Target,
         options: &StreamOptions,
     ) -> Result<DataStream, StreamFailure> {
-        let (io, socket) = create_socket_pair().await?;
+        let mut io = None;
         let mut task = self.start_stream(target, options, |data_path, target| {
-            data_path.create_stream(socket, target, Vec::new(), Vec::new())
+            let (stream, application) = data_path.create_local_stream(target)?;
+            io = Some(application);
+            Ok(stream)
         })?;
+        let io = io.expect("start_stream has created the stream");
         if let Err(cause) = task.wait_until_open().await {
             task.abort_stream(&self.0.tasks).await;
             return Err(self.record_failure(cause));

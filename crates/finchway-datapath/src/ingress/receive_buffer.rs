@@ -177,11 +177,17 @@ impl ReceiveBuffer {
 
     /// Returns the bytes that have arrived since the previous call.
     pub fn count_arrivals(&mut self, socket: &dyn SocketIo) -> usize {
-        let new_bytes = (socket.count_unread_bytes()).saturating_sub(self.unread_bytes);
-        self.unread_bytes += new_bytes;
+        let new_bytes = self.record_unread_bytes(socket.count_unread_bytes());
         if new_bytes > 0 && self.is_controlled() {
             self.used_memory = socket.count_receive_memory();
         }
+        new_bytes
+    }
+
+    /// Takes the total of the unread bytes, and returns how many of them are new.
+    pub fn record_unread_bytes(&mut self, unread_bytes: usize) -> usize {
+        let new_bytes = unread_bytes.saturating_sub(self.unread_bytes);
+        self.unread_bytes += new_bytes;
         new_bytes
     }
 
@@ -276,7 +282,13 @@ impl ReceiveBuffer {
         if needs_lock {
             socket.set_option(SocketOption::ReceiveBufferLock(false))?;
         }
-        let byte_count = result?;
+        Ok(self.record_read(&buffer[..result?], is_peek))
+    }
+
+    /// Takes the `data` of a read or a peek. Returns the part that no peek has returned, or `None` at
+    /// the end of the stream.
+    pub fn record_read<'a>(&mut self, data: &'a [u8], is_peek: bool) -> Option<&'a [u8]> {
+        let byte_count = data.len();
         let old_bytes = self.peeked_bytes.min(byte_count);
         if is_peek {
             self.peeked_bytes += byte_count - old_bytes;
@@ -288,7 +300,7 @@ impl ReceiveBuffer {
                 _ => self.used_memory.saturating_sub(byte_count),
             };
         }
-        Ok((byte_count > 0).then_some(&buffer[old_bytes..byte_count]))
+        (byte_count > 0).then_some(&data[old_bytes..])
     }
 
     fn get_free_memory(&self) -> usize {

@@ -10,10 +10,7 @@ use super::{
     flow::ServerFlow,
     receive_buffer::{DEFAULT_WINDOW_BYTES, FIRST_WINDOW_BYTES, ReceiveBuffer},
 };
-use crate::{
-    memory::MemoryPressure,
-    socket::{SocketIo, SocketOption},
-};
+use crate::{memory::MemoryPressure, socket::SocketOption, stream::io::StreamIo};
 
 /// The kernel's buffer for each direction of a stream's socket, before it grows.
 pub(crate) const KERNEL_BUFFER_BYTES: usize = 256 * 1024;
@@ -38,14 +35,16 @@ pub(crate) struct StreamInput {
 }
 
 impl StreamInput {
-    pub fn new(socket: &dyn SocketIo) -> Self {
-        // Otherwise an urgent byte hides all later ones from `count_unread_bytes`.
-        let _ = socket.set_option(SocketOption::UrgentDataInline);
+    pub fn new(io: &dyn StreamIo) -> Self {
+        if let Some(socket) = io.get_socket() {
+            // Otherwise an urgent byte hides all later ones from `count_unread_bytes`.
+            let _ = socket.set_option(SocketOption::UrgentDataInline);
+        }
         Self {
             buffer: ReceiveBuffer::default(),
             flow: None,
             backlog_target: BacklogTarget::default(),
-            has_loopback_peer: socket.has_loopback_peer(),
+            has_loopback_peer: (io.get_socket()).is_some_and(|socket| socket.has_loopback_peer()),
         }
     }
 
@@ -60,7 +59,10 @@ impl StreamInput {
 
     /// Call before a write. Returns whether it advertises a smaller window, and so must send its first
     /// byte alone: a server accepts that only from a segment with a new sequence number.
-    pub fn prepare_write(&mut self, socket: &dyn SocketIo) -> bool {
+    pub fn prepare_write(&mut self, io: &dyn StreamIo) -> bool {
+        let Some(socket) = io.get_socket() else {
+            return false;
+        };
         (self.flow.as_mut())
             .and_then(|flow| flow.narrowed_bytes.take())
             // A server that has begun to send gets its window back.
@@ -70,7 +72,10 @@ impl StreamInput {
 
     /// Call after a write, which makes Linux delay its ACKs if it follows an arrival. A near server
     /// needs them to exceed its congestion window before it closes.
-    pub fn request_quick_acks(&self, socket: &dyn SocketIo) {
+    pub fn request_quick_acks(&self, io: &dyn StreamIo) {
+        let Some(socket) = io.get_socket() else {
+            return;
+        };
         if (self.flow.as_ref()).is_some_and(|flow| flow.expects_burst()) {
             let _ = socket.set_option(SocketOption::QuickAck);
         }
@@ -122,7 +127,10 @@ impl StreamInput {
 
     /// Lets the kernel enlarge an unpaced buffer only if the stream may take `spare_bytes` more memory.
     /// The peer fills whatever it is offered, up to `tcp_rmem`. A loopback peer needs no more than the default.
-    pub fn limit_growth(&mut self, socket: &dyn SocketIo, spare_bytes: usize) {
+    pub fn limit_growth(&mut self, io: &dyn StreamIo, spare_bytes: usize) {
+        let Some(socket) = io.get_socket() else {
+            return;
+        };
         if self.buffer.is_controlled() {
             return;
         }
@@ -134,7 +142,10 @@ impl StreamInput {
     }
 
     /// Returns the bytes that have arrived since the previous call.
-    pub fn count_arrivals(&mut self, socket: &dyn SocketIo, unsent_bytes: usize) -> usize {
+    pub fn count_arrivals(&mut self, io: &dyn StreamIo, unsent_bytes: usize) -> usize {
+        let Some(socket) = io.get_socket() else {
+            return self.buffer.record_unread_bytes(io.count_unread_bytes());
+        };
         let is_starved = unsent_bytes + self.get_pending_bytes() < STARVED_BYTES;
         let new_bytes = self.buffer.count_arrivals(socket);
         // Without an ACK, Nagle's algorithm holds back the rest of a message.
@@ -147,17 +158,24 @@ impl StreamInput {
     /// See [`ReceiveBuffer::read_bytes`].
     pub fn read_bytes<'a>(
         &mut self,
-        socket: &dyn SocketIo,
+        io: &dyn StreamIo,
         buffer: &'a mut [u8],
         is_peek: bool,
     ) -> io::Result<Option<&'a [u8]>> {
+        let Some(socket) = io.get_socket() else {
+            return io
+                .read(buffer)
+                .map(|byte_count| self.buffer.record_read(&buffer[..byte_count], false));
+        };
         self.buffer.read_bytes(socket, buffer, is_peek)
     }
 
     /// Forgets the unread bytes, for a caller that discards them and all that follow.
-    pub fn stop_counting(&mut self, socket: &dyn SocketIo) {
+    pub fn stop_counting(&mut self, io: &dyn StreamIo) {
         // Pacing may have left the window closed.
-        if std::mem::take(&mut self.buffer).is_controlled() {
+        if std::mem::take(&mut self.buffer).is_controlled()
+            && let Some(socket) = io.get_socket()
+        {
             let _ = socket.set_option(SocketOption::ReceiveBufferSize(DEFAULT_WINDOW_BYTES / 2));
         }
     }

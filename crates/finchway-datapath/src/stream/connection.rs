@@ -1,7 +1,8 @@
-//! A stream's TCP connection to the application or the destination.
+//! A stream's connection to the application or the destination.
 
 use std::{
     io::{self, IoSlice},
+    sync::Arc,
     time::Duration,
 };
 
@@ -10,7 +11,8 @@ use finchway_scheduler::priority::FlowId;
 
 use crate::{
     ingress::{KERNEL_BUFFER_BYTES, StreamInput},
-    socket::{Pacing, Readiness, Socket, SocketOption, allow_would_block},
+    socket::{Pacing, Readiness, SocketIo, SocketOption, allow_would_block},
+    stream::io::{EventSource, StreamIo},
 };
 
 /// Below the 60 s after which some firewalls forget an idle connection.
@@ -31,7 +33,7 @@ enum OutputState {
 }
 
 pub(crate) struct Connection {
-    pub socket: Socket,
+    pub io: Arc<dyn StreamIo>,
     pub pacing: Pacing,
     /// The socket index, and the flow if paced, on the current worker.
     pub registration: Option<(usize, Option<FlowId>)>,
@@ -47,10 +49,10 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(socket: Socket, pacing: Pacing) -> Self {
+    pub fn new(io: Arc<dyn StreamIo>, pacing: Pacing) -> Self {
         Self {
-            input: StreamInput::new(&*socket),
-            socket,
+            input: StreamInput::new(&*io),
+            io,
             pacing,
             registration: None,
             is_readable: false,
@@ -72,14 +74,22 @@ impl Connection {
     }
 
     pub fn get_peer_port(&self) -> Option<u16> {
-        Some(self.socket.get_peer_address()?.port())
+        Some(self.io.get_socket()?.get_peer_address()?.port())
     }
 
-    /// Returns the written bytes, and the FIN, that the peer's TCP has not acknowledged.
+    pub fn has_loopback_peer(&self) -> bool {
+        (self.io.get_socket()).is_some_and(|socket| socket.has_loopback_peer())
+    }
+
+    /// Returns the input and the socket of a connection whose window is paced.
+    pub fn split_paced_input(&mut self) -> (&mut StreamInput, &dyn SocketIo) {
+        let socket = self.io.get_socket().expect("only a socket is paced");
+        (&mut self.input, socket)
+    }
+
+    /// See [`StreamIo::count_unconfirmed_bytes`].
     pub fn read_unconfirmed_bytes(&self) -> u64 {
-        self.socket
-            .count_unacknowledged_bytes()
-            .map_or(u64::MAX, |byte_count| byte_count as u64)
+        self.io.count_unconfirmed_bytes()
     }
 
     /// Writes a few bytes to a socket whose send buffer is still empty.
@@ -91,7 +101,7 @@ impl Connection {
     pub fn finish_reads(&mut self) {
         // Peeked bytes have been passed on, but would turn a close into a reset.
         if let length @ 1.. = self.input.compute_read_length(0) {
-            let _ = (self.input).read_bytes(&*self.socket, &mut vec![0; length], false);
+            let _ = (self.input).read_bytes(&*self.io, &mut vec![0; length], false);
         }
         self.is_read_finished = true;
     }
@@ -99,11 +109,11 @@ impl Connection {
     /// Drops input after [`Self::finish_reads`], because a peer that is blocked in a write may not
     /// read what it is still owed. Returns the byte count.
     pub fn discard_input(&mut self, buffer: &mut [u8], limit: usize) -> usize {
-        self.input.stop_counting(&*self.socket);
+        self.input.stop_counting(&*self.io);
         let mut total_bytes = 0;
         while total_bytes < limit {
             let length = buffer.len().min(limit - total_bytes);
-            match allow_would_block(self.socket.read(&mut buffer[..length])) {
+            match allow_would_block(self.io.read(&mut buffer[..length])) {
                 Ok(Some(byte_count @ 1..)) => total_bytes += byte_count,
                 Ok(_) => break,
                 Err(_) => {
@@ -120,13 +130,16 @@ impl Connection {
             true => SocketOption::Keepalive(KEEPALIVE_IDLE_TIME),
             false => SocketOption::NoKeepalive,
         };
-        if is_enabled != self.has_keepalive && self.socket.set_option(option).is_ok() {
+        if is_enabled != self.has_keepalive
+            && let Some(socket) = self.io.get_socket()
+            && socket.set_option(option).is_ok()
+        {
             self.has_keepalive = is_enabled;
         }
     }
 
     pub fn write_end(&mut self) {
-        match self.socket.shut_down_writes() {
+        match self.io.finish() {
             Ok(()) => self.output_state = OutputState::EndSent,
             Err(_) => self.record_failure(),
         }
@@ -146,17 +159,21 @@ impl Connection {
 
     pub fn set_reset_on_close(&mut self, is_enabled: bool) {
         if std::mem::replace(&mut self.resets_on_close, is_enabled) != is_enabled {
-            // If this fails the socket is already broken, and closing it is all that is left.
-            let _ = self
-                .socket
-                .set_option(SocketOption::ResetOnClose(is_enabled));
+            self.io.set_reset_on_close(is_enabled);
         }
     }
 
     pub fn bound_send_buffer(&self) -> io::Result<()> {
         // Egress replaces this with its own limits on a paced socket.
-        self.socket
-            .set_option(SocketOption::UnsentLowWater(KERNEL_BUFFER_BYTES))
+        let option = SocketOption::UnsentLowWater(KERNEL_BUFFER_BYTES);
+        (self.io.get_socket()).map_or(Ok(()), |socket| socket.set_option(option))
+    }
+
+    /// Takes the readiness of a connection without a socket.
+    pub fn poll_readiness(&mut self) {
+        if let EventSource::Commands(source) = self.io.get_event_source() {
+            self.handle_readiness(source.poll_readiness());
+        }
     }
 
     pub fn handle_readiness(&mut self, readiness: Readiness) {
@@ -165,7 +182,7 @@ impl Connection {
         self.is_writable |= readiness.is_writable;
         // The error stays in the socket. A read reports it only if no FIN preceded it, whereas its
         // code does not show that once this end has sent a FIN too.
-        if readiness.has_error && !self.socket.is_connected() {
+        if readiness.has_error && !self.io.is_connected() {
             self.record_failure();
         }
     }
@@ -196,7 +213,7 @@ impl Connection {
         if self.has_failed() {
             return 0;
         }
-        if limit > 1 && !front.is_empty() && self.input.prepare_write(&*self.socket) {
+        if limit > 1 && !front.is_empty() && self.input.prepare_write(&*self.io) {
             return match self.write_data((front, &[]), 1) {
                 0 => 0,
                 _ => 1 + self.write_data((&front[1..], back), limit - 1),
@@ -204,18 +221,14 @@ impl Connection {
         }
         let front = &front[..front.len().min(limit)];
         let back = &back[..back.len().min(limit - front.len())];
-        match allow_would_block(
-            self.socket
-                .write(&[IoSlice::new(front), IoSlice::new(back)]),
-        ) {
+        match allow_would_block(self.io.write(&[IoSlice::new(front), IoSlice::new(back)])) {
             Ok(written) => {
                 let byte_count = written.unwrap_or(0);
                 self.is_writable = byte_count == front.len() + back.len();
-                self.input.request_quick_acks(&*self.socket);
+                self.input.request_quick_acks(&*self.io);
                 byte_count
             }
             Err(error) => {
-                // Before this end's FIN, Linux reports a reset as EPIPE exactly if the peer's came first.
                 if error.kind() != io::ErrorKind::BrokenPipe {
                     self.output_state = OutputState::FailedWithTruncatedInput;
                 }
@@ -241,7 +254,7 @@ impl Connection {
         buffer: &mut [u8],
         is_peek: bool,
     ) -> bool {
-        match allow_would_block(self.input.read_bytes(&*self.socket, buffer, is_peek)) {
+        match allow_would_block(self.input.read_bytes(&*self.io, buffer, is_peek)) {
             Ok(None) => self.is_read_finished = self.has_failed(),
             Ok(Some(None)) => {
                 self.is_read_finished = true;

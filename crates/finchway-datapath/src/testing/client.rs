@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Address, CircuitCommand, CircuitHealth, CircuitUpdate, Command, Effect, NewStream,
-    StreamCommand, StreamEvent, StreamUpdate,
+    StreamCommand, StreamEvent, StreamUpdate, TcpStreamIo,
 };
 
 #[derive(Default)]
@@ -88,7 +88,7 @@ impl Client {
         });
         let request = NewStream {
             locator,
-            socket,
+            io: TcpStreamIo::wrap_socket(socket),
             target: Target::new("server", port as u16),
             early_data: Vec::new(),
             success_reply: Vec::new(),

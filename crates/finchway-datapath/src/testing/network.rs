@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     Address, CircuitCommand, CircuitUpdate, Command, Effect, EngineSettings, InitialWindow,
-    LinkKey, Pacing, Socket, StreamCommand, tls::RecordLayer,
+    LinkKey, Pacing, Socket, StreamCommand, TcpStreamIo, tls::RecordLayer,
 };
 
 /// Node indexes. Those between the client and the exit are relays.
@@ -332,7 +332,7 @@ impl Network {
         self.nodes[node].post_to_stream(
             token,
             StreamCommand::Connect {
-                socket,
+                io: TcpStreamIo::wrap_socket(socket),
                 pacing,
                 permit,
             },

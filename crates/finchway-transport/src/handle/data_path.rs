@@ -24,6 +24,7 @@ use tokio::sync::oneshot;
 
 use super::{CircuitAcceptor, Link, Stream};
 use crate::{
+    LocalStream,
     host_memory::{check_queue_memory, compute_default_queue_memory},
     inbox::{Inboxes, Request},
     linux_socket::LinuxSocket,
@@ -141,11 +142,7 @@ impl DataPath {
         early_data: Vec<u8>,
         success_reply: Vec<u8>,
     ) -> io::Result<Stream> {
-        let host_length = target.host.len();
-        if host_length > MAX_HOST_LENGTH {
-            let message = format!("host length {host_length} exceeds {MAX_HOST_LENGTH}");
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-        }
+        check_host_length(&target)?;
         Ok(Stream::create(
             &self.0.inboxes,
             socket.into_std()?,
@@ -176,6 +173,12 @@ impl DataPath {
     /// Returns `None` before [`Self::enable_window_withdrawal`].
     pub fn get_withdrawal_status(&self) -> Option<WithdrawalStatus> {
         Some(self.0.inboxes.window_withdrawer.get()?.get_status())
+    }
+
+    /// Like [`Self::create_stream`], but the caller is the stream's application.
+    pub fn create_local_stream(&self, target: Target) -> io::Result<(Stream, LocalStream)> {
+        check_host_length(&target)?;
+        Ok(Stream::create_local(&self.0.inboxes, target))
     }
 
     /// Tells the client of every accepted circuit that this node is about to shut down.
@@ -267,6 +270,15 @@ impl DataPath {
     pub fn get_status(&self) -> DataPathStatus {
         self.0.inboxes.shared.get_status()
     }
+}
+
+fn check_host_length(target: &Target) -> io::Result<()> {
+    let host_length = target.host.len();
+    if host_length > MAX_HOST_LENGTH {
+        let message = format!("host length {host_length} exceeds {MAX_HOST_LENGTH}");
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+    }
+    Ok(())
 }
 
 impl Drop for Workers {

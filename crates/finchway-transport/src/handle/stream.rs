@@ -2,6 +2,7 @@ use std::{io, net::TcpStream, sync::Arc};
 
 use finchway_datapath::{
     Command, NewStream, Pacing, Permit, SocketIo, SocketOption, StreamCommand, StreamEvent,
+    StreamIo, TcpStreamIo,
 };
 use finchway_protocol::{
     message::{StreamToken, Target},
@@ -12,7 +13,9 @@ use finchway_protocol::{
 use tokio::sync::mpsc;
 
 use super::Circuit;
-use crate::{inbox::Inboxes, linux_socket::LinuxSocket, tcp_socket::wait_until_delivered};
+use crate::{
+    LocalStream, inbox::Inboxes, linux_socket::LinuxSocket, tcp_socket::wait_until_delivered,
+};
 
 /// The client's end of a stream. Dropping the handle before [`StreamEvent::Closed`] resets the
 /// stream. The application's socket closes with the handle, or with [`StreamEvent::Released`].
@@ -39,15 +42,36 @@ impl Stream {
         early_data: Vec<u8>,
         success_reply: Vec<u8>,
     ) -> Self {
-        let (event_sender, events) = mpsc::unbounded_channel();
-        let (locator, socket) = (
-            StreamToken(*generate_secret()),
-            Arc::new(LinuxSocket(socket)),
-        );
+        let socket = Arc::new(LinuxSocket(socket));
+        let request = NewStream {
+            locator: StreamToken(*generate_secret()),
+            io: TcpStreamIo::wrap_socket(socket.clone()),
+            target,
+            early_data,
+            success_reply,
+        };
+        Self::start(inboxes, request, Some(socket))
+    }
+
+    pub(super) fn create_local(inboxes: &Arc<Inboxes>, target: Target) -> (Self, LocalStream) {
+        let locator = StreamToken(*generate_secret());
+        let (application, io) = inboxes.create_local_pair(locator);
+        let request = NewStream {
+            locator,
+            io,
+            target,
+            early_data: Vec::new(),
+            success_reply: Vec::new(),
+        };
+        (Self::start(inboxes, request, None), application)
+    }
+
+    fn start(inboxes: &Arc<Inboxes>, request: NewStream, socket: Option<Arc<LinuxSocket>>) -> Self {
+        let ((event_sender, events), locator) = (mpsc::unbounded_channel(), request.locator);
         let stream = Self {
             inboxes: inboxes.clone(),
             locator,
-            socket: Some(socket.clone()),
+            socket,
             events,
             attach_count: 0,
             result: None,
@@ -56,13 +80,6 @@ impl Stream {
             is_finished: false,
         };
         inboxes.add_stream_listener(locator, event_sender);
-        let request = NewStream {
-            locator,
-            socket,
-            target,
-            early_data,
-            success_reply,
-        };
         inboxes.post_command(
             inboxes.shared.reserve_stream(locator),
             Command::CreateStream(request),
@@ -197,7 +214,7 @@ impl PendingStream {
     /// `socket` must come from [`connect_destination`](crate::tcp_socket::connect_destination),
     /// so that it is reset if the stream has closed meanwhile.
     pub fn accept(
-        mut self,
+        self,
         socket: tokio::net::TcpStream,
         pacing: Pacing,
         permit: Permit,
@@ -207,16 +224,20 @@ impl PendingStream {
             Some(withdrawer) => withdrawer.wrap_socket(socket),
             None => Arc::new(LinuxSocket(socket)),
         };
-        self.rejection = None;
-        self.inboxes.post_to_stream(
-            self.token,
-            StreamCommand::Connect {
-                socket,
-                pacing,
-                permit,
-            },
-        );
+        self.connect_io(TcpStreamIo::wrap_socket(socket), pacing, permit);
         Ok(())
+    }
+
+    /// Like [`Self::accept`], but the caller is the stream's destination.
+    pub fn accept_local(self, permit: Permit) -> LocalStream {
+        let (destination, io) = self.inboxes.create_local_pair(self.token);
+        self.connect_io(io, Pacing::Unpaced, permit);
+        destination
+    }
+
+    fn connect_io(mut self, io: Arc<dyn StreamIo>, pacing: Pacing, permit: Permit) {
+        self.rejection = None;
+        (self.inboxes).post_to_stream(self.token, StreamCommand::Connect { io, pacing, permit });
     }
 
     /// Returns whether the stream has ended without an answer, for example by its client's reset.

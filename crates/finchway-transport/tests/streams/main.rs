@@ -1,6 +1,7 @@
 //! Streams over real sockets and three real data paths.
 
 mod dialling_far_end;
+mod local_streams;
 mod nagle;
 mod network;
 
@@ -16,7 +17,7 @@ use finchway_transport::{DataPathSettings, Stream, StreamEvent};
 use network::{Network, Relay};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
     time::sleep,
 };
@@ -28,8 +29,8 @@ fn generate_payload(seed: u64, length: usize) -> Vec<u8> {
 }
 
 /// Writes `payload` and a half-close, while reading to the end of file.
-async fn exchange_payload(mut socket: TcpStream, payload: &[u8]) -> Vec<u8> {
-    let (mut reader, mut writer) = socket.split();
+async fn exchange_payload(socket: impl AsyncRead + AsyncWrite, payload: &[u8]) -> Vec<u8> {
+    let (mut reader, mut writer) = tokio::io::split(socket);
     let mut received = Vec::new();
     let write = async {
         writer.write_all(payload).await?;

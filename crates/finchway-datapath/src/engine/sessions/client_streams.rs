@@ -39,7 +39,7 @@ impl Sessions {
     ) {
         let NewStream {
             locator,
-            socket,
+            io,
             target,
             early_data,
             success_reply,
@@ -52,7 +52,7 @@ impl Sessions {
             context.now,
         );
         let mut stream = StreamState::new(locator, Side::Client(Box::new(end)), context.now);
-        stream.connection = Some(Connection::new(socket, Pacing::Unpaced));
+        stream.connection = Some(Connection::new(io, Pacing::Unpaced));
         stream.sender.push_data(&early_data);
         stream.sender.hold_end(true);
         if let Some(key) = self.insert_stream(stream, forwarder, context)

@@ -15,7 +15,6 @@ use crate::{
     effect::CircuitUpdate,
     engine::{context::Context, forwarder::Forwarder},
     memory::Permit,
-    socket::{Pacing, Socket},
     statistics::EvictionReason,
     stream::{
         attachment::Attachment,
@@ -31,8 +30,7 @@ impl Sessions {
     pub(super) fn connect_far_stream(
         &mut self,
         key: StreamKey,
-        socket: Socket,
-        pacing: Pacing,
+        connection: Connection,
         permit: Permit,
         forwarder: &mut Forwarder,
         context: &mut Context,
@@ -42,7 +40,7 @@ impl Sessions {
             return;
         };
         far_end.permit = Some(permit);
-        stream.connection = Some(Connection::new(socket, pacing));
+        stream.connection = Some(connection);
         if self.register_connection(key, forwarder, context) {
             self.deliver_stream_data(key, forwarder, context);
         }

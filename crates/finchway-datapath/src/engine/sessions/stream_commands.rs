@@ -6,7 +6,7 @@ use super::Sessions;
 use crate::{
     command::{StreamAction, StreamCommand, WorkerCommand},
     engine::{context::Context, forwarder::Forwarder},
-    stream::registry::Location,
+    stream::{connection::Connection, registry::Location},
     table::StreamKey,
 };
 
@@ -62,11 +62,14 @@ impl Sessions {
                 circuit,
                 attach_count,
             } => self.attach_client_stream(key, circuit, attach_count, forwarder, context),
-            StreamCommand::Connect {
-                socket,
-                pacing,
+            StreamCommand::Connect { io, pacing, permit } => self.connect_far_stream(
+                key,
+                Connection::new(io, pacing),
                 permit,
-            } => self.connect_far_stream(key, socket, pacing, permit, forwarder, context),
+                forwarder,
+                context,
+            ),
+            StreamCommand::Wake => self.wake_stream(key, forwarder, context),
             StreamCommand::Fail(reason) => self.fail_stream(key, reason, forwarder, context),
             StreamCommand::Abandon => self.abandon_stream(key, forwarder, context),
             StreamCommand::StopReceiving { is_orderly } => {

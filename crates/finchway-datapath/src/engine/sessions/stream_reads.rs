@@ -33,7 +33,7 @@ impl Sessions {
                 && let Some(connection) = &mut stream.connection
             {
                 let request_bytes = stream.receiver.get_undelivered_bytes();
-                let (input, socket) = (&mut connection.input, &*connection.socket);
+                let (input, socket) = connection.split_paced_input();
                 input.set_memory_share(context.memory.get_spare_window_bytes(Charge::default()));
                 (context.ingress.servers).release_request(
                     input,
@@ -90,7 +90,7 @@ impl Sessions {
             if has_arrivals {
                 return;
             }
-            let (input, socket) = (&mut connection.input, &*connection.socket);
+            let (input, socket) = connection.split_paced_input();
             match servers.poll_read(input, socket, sender.get_unsent_bytes(), now) {
                 Ok(None) => return,
                 Ok(due_kind) => kind = due_kind,
@@ -169,8 +169,8 @@ impl Sessions {
         let spare_bytes = context.memory.get_spare_window_bytes(charge);
         let (input, unsent_bytes) = (&mut connection.input, sender.get_unsent_bytes());
         input.set_memory_share(context.memory.get_spare_window_bytes(Charge::default()));
-        input.limit_growth(&*connection.socket, spare_bytes);
-        let byte_count = input.count_arrivals(&*connection.socket, unsent_bytes);
+        input.limit_growth(&*connection.io, spare_bytes);
+        let byte_count = input.count_arrivals(&*connection.io, unsent_bytes);
         if byte_count == 0 {
             return false;
         }

@@ -12,7 +12,7 @@ use crate::{
     engine::{IO_BUFFER_SIZE, context::Context, forwarder::Forwarder},
     socket::{Pacing, Readiness, table::SocketOwner},
     statistics::to_low_rate_wire_bytes,
-    stream::connection::Connection,
+    stream::{connection::Connection, io::EventSource},
     table::StreamKey,
 };
 
@@ -30,12 +30,14 @@ impl Sessions {
         let Some(mut connection) = self.streams[key].connection.take() else {
             return true;
         };
+        let io = connection.io.clone();
+        let EventSource::Socket(socket) = io.get_event_source() else {
+            connection.poll_readiness();
+            self.streams[key].connection = Some(connection);
+            return true;
+        };
         let registration = connection.bound_send_buffer().and_then(|()| {
-            context.register_socket(
-                &connection.socket,
-                SocketOwner::Stream(key),
-                connection.pacing,
-            )
+            context.register_socket(socket, SocketOwner::Stream(key), connection.pacing)
         });
         match registration {
             Ok(index) => {
@@ -45,13 +47,10 @@ impl Sessions {
                         .add_flow(index, FlowClass::Destination, FlowOwner::Socket)
                 });
                 connection.registration = Some((index, flow));
-                if flow.is_some() && !connection.socket.has_loopback_peer() {
-                    context.ingress.add_stream(
-                        key,
-                        &mut connection.input,
-                        &*connection.socket,
-                        context.now,
-                    );
+                if flow.is_some() && !socket.has_loopback_peer() {
+                    context
+                        .ingress
+                        .add_stream(key, &mut connection.input, &**socket, context.now);
                 }
                 self.streams[key].connection = Some(connection);
                 true
@@ -97,6 +96,19 @@ impl Sessions {
         self.deliver_stream_data(key, forwarder, context);
     }
 
+    /// Takes an event of a connection without a socket.
+    pub(super) fn wake_stream(
+        &mut self,
+        key: StreamKey,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
+        if let Some(connection) = &mut self.streams[key].connection {
+            connection.poll_readiness();
+            self.deliver_stream_data(key, forwarder, context);
+        }
+    }
+
     /// Writes received data to an unpaced socket, or schedules it for a paced one.
     pub(super) fn deliver_stream_data(
         &mut self,
@@ -109,12 +121,12 @@ impl Sessions {
         };
         if let Some(connection) = &mut stream.connection
             && stream.receiver.get_undelivered_bytes() > 0
+            && let Some(socket) = connection.io.get_socket()
         {
-            context.ingress.servers.handle_request(
-                &mut connection.input,
-                &*connection.socket,
-                context.now,
-            );
+            context
+                .ingress
+                .servers
+                .handle_request(&mut connection.input, socket, context.now);
         }
         match stream.connection.as_ref().and_then(Connection::get_flow) {
             Some(flow) if stream.can_deliver_data() => {
@@ -122,8 +134,10 @@ impl Sessions {
             }
             flow => {
                 let byte_count = self.write_stream_data(key, usize::MAX, context);
-                if let (None, Some(connection)) = (flow, &self.streams[key].connection) {
-                    (context.egress).record_application_write(&*connection.socket, byte_count);
+                if let (None, Some(connection)) = (flow, &self.streams[key].connection)
+                    && let Some(socket) = connection.io.get_socket()
+                {
+                    (context.egress).record_application_write(socket, byte_count);
                 }
             }
         }

@@ -172,7 +172,7 @@ impl Sessions {
         let is_graceful = result.is_ok() || stream.may_close_gracefully();
         match (stream.connection.take(), &mut stream.side) {
             (Some(connection), _) if is_graceful => connection.close_gracefully(),
-            (Some(connection), Side::Far(far_end)) if connection.socket.is_connected() => {
+            (Some(connection), Side::Far(far_end)) if connection.io.is_connected() => {
                 if let Some(permit) = &mut far_end.permit {
                     permit.record_reset();
                 }

@@ -6,13 +6,14 @@
 use std::{
     collections::VecDeque,
     io::IoSlice,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use finchway_scheduler::TcpSample;
 
 use crate::{
-    Socket,
+    Socket, StreamIo, TcpStreamIo,
     ingress::{
         Downlink, InitialWindow, ReadKind, SEGMENT_PAYLOAD_BYTES, StreamInput, downlink::Budget,
         server_windows::ServerWindows, to_wire_bytes,
@@ -49,6 +50,10 @@ pub struct Stream {
 }
 
 impl Stream {
+    fn get_io(&self) -> Arc<dyn StreamIo> {
+        TcpStreamIo::wrap_socket(self.socket.clone())
+    }
+
     pub fn get_buffer_size(&self) -> usize {
         self.socket.read_receive_buffer_size().unwrap()
     }
@@ -75,7 +80,7 @@ impl Stream {
         };
         servers.handle_request(&mut self.input, &*self.socket, now);
         if !self.input.is_request_held() {
-            self.input.prepare_write(&*self.socket);
+            self.input.prepare_write(&*self.get_io());
             (self.requested_bytes, self.request_window_bytes) = (None, self.get_window_bytes());
             self.answer_bytes = self.answer_bytes.saturating_add(byte_count);
             self.fill_window(now);
@@ -149,7 +154,10 @@ impl Exit {
         if self.has_privilege {
             wire.allow_window_withdrawal(0);
         }
-        let (mut input, key) = (StreamInput::new(&*socket), self.streams.peek_next_key());
+        let (mut input, key) = (
+            StreamInput::new(&*TcpStreamIo::wrap_socket(socket.clone())),
+            self.streams.peek_next_key(),
+        );
         input.buffer.take_control(&*socket).unwrap();
         input.flow = Some(self.servers.add_stream(key, &sample, self.now));
         input.set_memory_share(usize::MAX);
@@ -202,7 +210,7 @@ impl Exit {
             let stream = &mut self.streams[key];
             (stream.server.write(&[IoSlice::new(&vec![0; length])])).unwrap();
             stream.wire.deliver_bytes(1, length);
-            stream.received_bytes += stream.input.count_arrivals(&*stream.socket, 0);
+            stream.received_bytes += stream.input.count_arrivals(&*stream.get_io(), 0);
             servers.record_arrival(&mut stream.input, length, stream.unsent_bytes, now);
             stream.fill_window(now);
         }
@@ -246,7 +254,11 @@ impl Exit {
             && input.buffer.get_unread_bytes() > 0
         {
             let mut buffer = vec![0; input.compute_read_length(ENDLESS)];
-            let data = input.read_bytes(socket, &mut buffer, kind == ReadKind::Peek);
+            let data = input.read_bytes(
+                &*TcpStreamIo::wrap_socket(stream.socket.clone()),
+                &mut buffer,
+                kind == ReadKind::Peek,
+            );
             stream.unsent_bytes += data.unwrap().unwrap().len();
             stream.fill_window(self.now);
         }

@@ -214,9 +214,8 @@ impl StreamState {
         let has_refused_nothing = self.receiver.get_delivered_offset()
             == self.receiver.get_received_offset()
             && connection.read_unconfirmed_bytes() == 0;
-        // The expired socket of an application that has closed answers a keepalive probe with a reset.
-        let is_orderly = self.ending.get_receive_state().is_close_orderly()
-            || connection.socket.has_unanswered_probe();
+        let is_orderly =
+            self.ending.get_receive_state().is_close_orderly() || connection.io.has_peer_closed();
         let is_closed = is_orderly && self.sender.is_ended() && has_refused_nothing;
         Some(match self.side {
             Side::Client(_) if is_closed => ResetReason::Completed,

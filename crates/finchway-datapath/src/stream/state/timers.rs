@@ -72,7 +72,7 @@ impl StreamState {
         else {
             return 0;
         };
-        let limit = if connection.get_flow().is_none() || connection.socket.has_loopback_peer() {
+        let limit = if connection.get_flow().is_none() || connection.has_loopback_peer() {
             MAX_DISCARDED_BYTES_PER_VISIT
         } else {
             paced_limit.min(drain.get_remaining_discard_bytes())
@@ -120,7 +120,7 @@ impl StreamState {
             && self.ending.get_peer_state() != PeerState::Complete
             && let Some(connection) = &mut self.connection
             && (connection.is_read_finished()
-                || (!connection.is_read_closed() && connection.socket.count_unread_bytes() == 0))
+                || (!connection.is_read_closed() && connection.io.count_unread_bytes() == 0))
         {
             if !connection.has_failed() {
                 self.ending.handle_event(EndingEvent::ShutDown, now);
@@ -138,6 +138,15 @@ impl StreamState {
     /// only draw a reset from its closed socket. An application may be suspended, so a client probes
     /// only one that may have closed its socket, which looks like a half-close.
     fn update_keepalive(&mut self, now: Instant) {
+        // An application in this process needs no probe.
+        if let (Side::Client(_), Some(connection)) = (&self.side, &self.connection)
+            && connection.io.get_socket().is_none()
+            && connection.io.has_peer_closed()
+            && !self.receiver.is_end_delivered()
+        {
+            let event = EndingEvent::ApplicationLeft { is_orderly: true };
+            self.ending.handle_event(event, now);
+        }
         // A proxy has probed its application already, so its end of file is final. Once both directions
         // have ended, its socket could not send a reset either.
         if self.ending.get_receive_state().has_application_left()
