@@ -23,10 +23,11 @@ prototype it had 2,277 samples instead of 4,460. `latency_recovery_seconds` allo
 | **Subtract each flow's own idle median** | Chosen. A fetch has a new path each time, so fetches share one median |
 | Subtract the bare path | Not available with emulated peers, on several machines, or where clients choose their paths |
 
-The remaining way to lower the excess is a slower idle median, so every run with a bare path and equal paths checks that it is within 2 ms of that path.
-We ran the idle phase of 26 scenarios once on Linux 6.12 before making that a default. Of the 23 with a bare path, 20 were within 1 ms and `symmetric-line` at 2.7.
-`slow-relays` was at 212 and `symmetric-uploads` at -67, which looked like bugs and are not: their clients choose among unequal relays, while the bare path
-takes them in turn. The check therefore skips such scenarios. The busy scenarios have no bare path, and bound their idle median by the configured delay plus 4 ms.
+The remaining way to lower the excess is a slower idle median, so it has to be within 2 ms of the bare path. We first made that a default check, after running the idle phase
+of 26 scenarios once on Linux 6.12. Of the 23 with a bare path, 20 were within 1 ms and `symmetric-line` at 2.7. `slow-relays` was at 212 and `symmetric-uploads` at -67, which looked like bugs and are
+not: their clients choose among unequal relays, while the bare path takes them in turn. So the default skipped such scenarios. It then failed one whose greedy low-rate load also runs in the
+idle phase, and would have changed the exit status of users' files likewise. It is now a target of the main scenarios and of those that extend them, and CI requires it of `symmetric-50`.
+The busy scenarios have no bare path, and bound their idle median by the configured delay plus 4 ms.
 
 The headline covers every scheduled exchange, and a failed one is infinite. A sweep of a scenario that kills an exit therefore prints `inf`, which is true.
 We considered leaving faults out, as P3 does, and kept that as `undisrupted_excess_p99_ms`. P3 is still checked with added p99, so no earlier check changed.

@@ -14,9 +14,6 @@ use crate::table::format_number;
 /// The bound of promise P4.
 const MAX_PROGRESS_GAP_MS: f64 = 1000.0;
 
-/// A slower idle network would lower the excess latency, which therefore counts only within this bound.
-const MAX_IDLE_OVER_BARE_MS: f64 = 2.0;
-
 const HISTORY_LIMITS: [(&str, f64); 9] = [
     ("history.teardown.max_ms", 5000.0),
     ("history.recovery_after_kill.max_ms", 1000.0),
@@ -105,22 +102,8 @@ fn list_targets(report: &Report) -> BTreeMap<String, Target> {
         .bulk_workloads
         .iter()
         .map(|name| (format!("bulk.{name}.longest_gap_ms"), MAX_PROGRESS_GAP_MS));
-    // Where paths differ, the forwarders of the bare path are not on the relays that the flows use.
-    let idle_limits = (scenario.workloads.iter())
-        .filter(|workload| workload.has_added_latency() && !scenario.has_unequal_paths(workload))
-        .filter(|workload| {
-            report.latency[&workload.name]
-                .completion
-                .bare_ms
-                .sample_count
-                > 0
-        })
-        .map(|workload| {
-            let path = format!("latency.{}.idle_over_bare_p50_ms", workload.name);
-            (path, MAX_IDLE_OVER_BARE_MS)
-        });
+    let has_bare_path = !scenario.phases.bare.as_duration().is_zero();
     latency_limits
-        .chain(idle_limits)
         .chain(progress_limits)
         .chain(
             history_limits
@@ -137,6 +120,8 @@ fn list_targets(report: &Report) -> BTreeMap<String, Target> {
             )
         })
         .chain(scenario.targets.clone())
+        // A run may omit the bare phase to save time.
+        .filter(|(path, _)| has_bare_path || !path.ends_with(".idle_over_bare_p50_ms"))
         .collect()
 }
 
