@@ -16,7 +16,8 @@ pub const CIRCUIT_STATE_BYTES: u64 = 4096;
 pub const STREAM_STATE_BYTES: u64 = 4096;
 pub const LINK_STATE_BYTES: u64 = 10_240;
 
-/// The rest of the limit is headroom for minimum windows, of which only a client's are reserved.
+/// What any stream or circuit may grow into. The rest of the limit is for streams that keep moving, and for
+/// minimum windows, of which only a client's are reserved.
 const MAX_ELASTIC_PERCENT: usize = 50;
 
 /// From these totals of elastic memory and state, windows and backlogs stop growing, the buffers of sent
@@ -71,6 +72,9 @@ impl<T: Send + Sync> Reservation for std::sync::Arc<T> {}
 
 /// A stream's receive window takes at most this part of the elastic memory, and less as that fills.
 const WINDOW_DIVISOR: f64 = 16.0;
+
+/// The window that a stream which keeps moving may have beyond its share: 40 Mbit/s over 100 ms.
+const MAX_PROVEN_WINDOW_BYTES: usize = 512 * 1024;
 
 /// Holders that have stalled may keep this part of the elastic memory.
 const MAX_STALLED_PERCENT: usize = 80;
@@ -185,6 +189,9 @@ impl Charge {
     }
 }
 
+/// Selects one kind of memory from a charge.
+pub(crate) type ChargeCounter = fn(Charge) -> usize;
+
 /// Elastic memory of one kind.
 #[derive(Clone, Copy)]
 struct Pool {
@@ -278,11 +285,10 @@ impl MemoryAccount {
         self.get_elastic_pool().free_bytes / GROWTH_DIVISOR
     }
 
-    /// Returns how much the windows of a stream that holds `charge` may grow.
+    /// Returns how much the socket of a stream that holds `charge` may enlarge its receive window. It does
+    /// so only while the circuit takes all input.
     pub fn get_spare_window_bytes(&self, charge: Charge) -> usize {
-        let [elastic_share, tcp_share] = self.get_window_pools().map(Pool::compute_share);
-        (elastic_share.saturating_sub(charge.sum_elastic_bytes()))
-            .min(tcp_share.saturating_sub(charge.socket))
+        self.get_window_memory(charge, usize::MAX).spare_bytes
     }
 
     /// Returns how many bytes `sender` may take from its socket now.
@@ -296,8 +302,10 @@ impl MemoryAccount {
         );
         if pool.free_bytes > 0 {
             // These need no new memory for long, so they are allowed although backlogs fill the rest.
-            let transient_bytes = (compute_spare_bytes(pool).max(self.get_spare_bytes()))
-                .min(sender.get_transient_bytes());
+            let [growth_pool, _] = self.get_growth_pools();
+            let transient_bytes = (compute_spare_bytes(pool)
+                .max(growth_pool.free_bytes / GROWTH_DIVISOR))
+            .min(sender.get_transient_bytes());
             spare_bytes = (spare_bytes.max(transient_bytes)).max(sender.get_replaceable_bytes());
             // The peer acknowledges less only lazily, unless it is asked to at the cost of more cells.
             if buffered_bytes < ACKNOWLEDGEMENT_THRESHOLD as usize {
@@ -310,21 +318,12 @@ impl MemoryAccount {
     /// Returns the memory for the receive window of a stream that holds `charge`. Up to `proven_bytes`, a
     /// reader that keeps up may use the memory that backlogs cannot take.
     pub fn get_window_memory(&self, charge: Charge, proven_bytes: usize) -> WindowMemory {
-        let totals = &self.totals;
-        let pools = [
-            Pool::new(
-                totals.compute_elastic_limit(MAX_GROWTH_PERCENT),
-                totals.sum_elastic_bytes(),
-            ),
-            Pool::new(totals.tcp_limit / 100 * MAX_GROWTH_PERCENT, totals.socket),
-        ];
-        let window_bytes = pools
-            .map(Pool::compute_share)
-            .into_iter()
-            .fold(proven_bytes, usize::min);
+        let shares = self.get_growth_pools().map(Pool::compute_share);
+        let window_bytes =
+            (shares.into_iter()).fold(proven_bytes.min(MAX_PROVEN_WINDOW_BYTES), usize::min);
         WindowMemory {
             max_base_bytes: self.get_base_window_limit(),
-            spare_bytes: (self.get_spare_window_bytes(charge))
+            spare_bytes: (self.compute_unused_share(charge))
                 .max(window_bytes.saturating_sub(charge.socket)),
         }
     }
@@ -349,23 +348,37 @@ impl MemoryAccount {
     pub fn compute_pressure(&self, charge: Charge) -> MemoryPressure {
         if self.are_windows_below(60) {
             MemoryPressure::Low
-        } else if self.are_windows_below(75) || self.get_spare_window_bytes(charge) > 0 {
+        } else if self.are_windows_below(75) || self.compute_unused_share(charge) > 0 {
             MemoryPressure::Moderate
         } else {
             MemoryPressure::High
         }
     }
 
-    /// Returns this worker's part of what stalled holders may keep, if all holders together exceed that.
-    pub fn get_stalled_allowance(&self) -> Option<usize> {
-        let pools = self.get_window_pools().into_iter();
-        let full_pools = pools.filter(|pool| !pool.is_below(MAX_STALLED_PERCENT));
-        let limit = full_pools.map(|pool| pool.limit).min()? / 100 * MAX_STALLED_PERCENT;
-        let (own_bytes, total_bytes) = (
-            self.own.sum_elastic_bytes(),
-            self.totals.sum_elastic_bytes(),
-        );
-        Some(compute_part(limit, own_bytes, total_bytes))
+    /// Returns this worker's part of what stalled holders may keep of the memory that `count_bytes` gives,
+    /// for each kind of memory of which all holders together have more.
+    pub fn list_stalled_allowances(&self) -> impl Iterator<Item = (usize, ChargeCounter)> + use<> {
+        let [_, tcp_pool] = self.get_growth_pools();
+        let kinds: [(Pool, usize, ChargeCounter); 2] = [
+            (
+                self.get_elastic_pool(),
+                self.totals.sum_elastic_bytes(),
+                Charge::sum_elastic_bytes,
+            ),
+            (tcp_pool, self.totals.socket, |charge| charge.socket),
+        ];
+        let own = self.own;
+        kinds
+            .into_iter()
+            .filter_map(move |(pool, total_bytes, count_bytes)| {
+                let limit = pool.limit / 100 * MAX_STALLED_PERCENT;
+                (total_bytes > limit).then(|| {
+                    (
+                        compute_part(limit, count_bytes(own), total_bytes),
+                        count_bytes,
+                    )
+                })
+            })
     }
 
     /// Returns how much a channel's window may grow, at a worker that sends `rate` bytes per second.
@@ -387,6 +400,12 @@ impl MemoryAccount {
         compute_part(used - limit / 10 * 9, self.own.used, used)
     }
 
+    fn compute_unused_share(&self, charge: Charge) -> usize {
+        let [elastic_share, tcp_share] = self.get_window_pools().map(Pool::compute_share);
+        (elastic_share.saturating_sub(charge.sum_elastic_bytes()))
+            .min(tcp_share.saturating_sub(charge.socket))
+    }
+
     fn compute_window_limit(&self, percent: usize) -> usize {
         let [elastic_pool, tcp_pool] = self.get_window_pools();
         let free_bytes = elastic_pool.free_bytes.min(tcp_pool.free_bytes);
@@ -403,6 +422,18 @@ impl MemoryAccount {
         [
             self.get_elastic_pool(),
             Pool::new(tcp_limit, self.totals.socket),
+        ]
+    }
+
+    /// As [`Self::get_window_pools`], with the memory that only streams which keep moving may take.
+    fn get_growth_pools(&self) -> [Pool; 2] {
+        let totals = &self.totals;
+        [
+            Pool::new(
+                totals.compute_elastic_limit(MAX_GROWTH_PERCENT),
+                totals.sum_elastic_bytes(),
+            ),
+            Pool::new(totals.tcp_limit / 100 * MAX_GROWTH_PERCENT, totals.socket),
         ]
     }
 

@@ -40,6 +40,9 @@ pub const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(10);
 /// From this many unacknowledged bytes, an acknowledgement does not wait for data.
 pub const ACKNOWLEDGEMENT_THRESHOLD: u64 = 48 * 1024;
 
+/// An acknowledgement is due at once when it would free this much of the peer's resend buffer.
+const ACKNOWLEDGEMENT_BYTES: u64 = 256 * 1024;
+
 /// The least that a sender reads at a time: four segments, since each read may cost a window update.
 /// A sender without spare memory stops reading once it holds this much, so after its `Reclaim` this
 /// replaces [`ACKNOWLEDGEMENT_THRESHOLD`].

@@ -9,7 +9,7 @@ use finchway_protocol::{
 
 use super::Engine;
 use crate::{
-    memory::{CIRCUIT_STATE_BYTES, Charge, LINK_STATE_BYTES, STREAM_STATE_BYTES},
+    memory::{CIRCUIT_STATE_BYTES, Charge, ChargeCounter, LINK_STATE_BYTES, STREAM_STATE_BYTES},
     statistics::EvictionReason,
     stream::state::Side,
     table::{ChannelKey, StreamKey},
@@ -91,16 +91,20 @@ impl Engine {
 
     /// Closes the largest stalled holders, if together they keep the others' buffers from growing.
     pub(super) fn evict_stalled_holders(&mut self) {
-        let Some(allowed_bytes) = self.context.memory.get_stalled_allowance() else {
-            return;
-        };
-        let count_bytes = |holder: &Holder| holder.charge.sum_elastic_bytes();
-        let mut holders = self.collect_holders();
-        holders.retain(Holder::is_stalled);
-        holders.sort_by_key(|holder| Reverse(count_bytes(holder)));
-        let excess_bytes =
-            (holders.iter().map(count_bytes).sum::<usize>()).saturating_sub(allowed_bytes);
-        self.close_holders(holders, excess_bytes, Charge::sum_elastic_bytes);
+        for (allowed_bytes, count_bytes) in self.context.memory.list_stalled_allowances() {
+            let mut holders = self.collect_holders();
+            holders.retain(|holder| holder.is_stalled() && count_bytes(holder.charge) > 0);
+            holders.sort_by_key(|holder| Reverse(count_bytes(holder.charge)));
+            let stalled_bytes: usize = holders
+                .iter()
+                .map(|holder| count_bytes(holder.charge))
+                .sum();
+            self.close_holders(
+                holders,
+                stalled_bytes.saturating_sub(allowed_bytes),
+                count_bytes,
+            );
+        }
     }
 
     pub(super) fn synchronize_memory(&mut self) {
@@ -139,7 +143,7 @@ impl Engine {
         &mut self,
         holders: Vec<Holder>,
         mut excess_bytes: usize,
-        count_bytes: fn(Charge) -> usize,
+        count_bytes: ChargeCounter,
     ) {
         if excess_bytes > 0 {
             tracing::warn!(

@@ -42,7 +42,7 @@ fn time_download(case: &mut Case) -> Duration {
 }
 
 /// Returns the case, once it has checked the speed of a download beside the stalled uploads.
-fn stall_uploads(upload_count: usize, stall_duration: Duration) -> Case {
+fn stall_uploads(upload_count: usize) -> Case {
     let mut case = create_case(EXIT, EXIT_MEMORY);
     time_download(&mut case);
     run_for(&mut case, Duration::from_secs(20));
@@ -59,12 +59,14 @@ fn stall_uploads(upload_count: usize, stall_duration: Duration) -> Case {
         });
         case.network.servers[index].1.is_reading = false;
     }
-    run_for(&mut case, stall_duration);
+    run_for(&mut case, Duration::from_secs(20));
     let duration = time_download(&mut case);
     assert!(
         duration < expected_duration * 3 / 2,
         "{duration:?}, expected {expected_duration:?}"
     );
+    // A slow reader of such an upload can show no progress for over 70 s.
+    run_for(&mut case, Duration::from_secs(70));
     case.network
         .servers
         .iter_mut()
@@ -75,13 +77,12 @@ fn stall_uploads(upload_count: usize, stall_duration: Duration) -> Case {
 
 #[test]
 fn stalled_uploads_survive_and_slow_no_download() {
-    stall_uploads(35, Duration::from_secs(20)).check_outcomes();
+    stall_uploads(35).check_outcomes();
 }
 
 #[test]
 fn only_the_largest_of_too_many_stalled_uploads_are_reset() {
-    // A slow reader of such an upload can show no progress for over 70 s.
-    let case = stall_uploads(100, Duration::from_secs(90));
+    let case = stall_uploads(100);
     let servers = case.network.servers.iter();
     let reset_count = servers
         .filter(|(_, server)| server.outcome == Some(Outcome::Reset))
@@ -93,7 +94,7 @@ fn only_the_largest_of_too_many_stalled_uploads_are_reset() {
 fn a_fast_reader_gets_a_window_although_backlogs_fill_the_elastic_memory() {
     let mut case = create_case(CLIENT, 128 << 20);
     let idle_duration = time_download(&mut case);
-    open_idle_streams(&mut case, CLIENT, (1 << 20, 1), 200);
+    open_idle_streams(&mut case, CLIENT, (1 << 20, 1), 240);
     // Together, the receive buffers of these uploads exceed half of the limit.
     run_slow_readers(&mut case, 4);
     case.network.server_write_limit = usize::MAX;

@@ -310,7 +310,11 @@ impl Network {
                 .post_to_stream(token, StreamCommand::Close(ResetReason::Overloaded));
         }
         let ([socket, destination], port) = (self.create_socket_pair(), usize::from(target.port));
-        InitialWindow::default().prepare_socket(&*socket).unwrap();
+        let (pacing, window) = match node {
+            ENDPOINT => (Pacing::Unpaced, InitialWindow::KernelDefault),
+            _ => (Pacing::Paced, InitialWindow::FirstFlight),
+        };
+        window.prepare_socket(&*socket).unwrap();
         match self.transfer_sizes.get(port) {
             Some(&(request_size, response_size)) => {
                 let mut server = Application::new(
@@ -323,11 +327,6 @@ impl Network {
             }
             None => self.unverified_sockets.push(destination),
         }
-        let pacing = if node == ENDPOINT {
-            Pacing::Unpaced
-        } else {
-            Pacing::Paced
-        };
         let permit = Box::new(self.permits.clone());
         self.nodes[node].post_to_stream(
             token,

@@ -3,7 +3,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{ACKNOWLEDGEMENT_THRESHOLD, MIN_READ_BYTES, MIN_WINDOW};
+use super::{ACKNOWLEDGEMENT_BYTES, ACKNOWLEDGEMENT_THRESHOLD, MIN_READ_BYTES, MIN_WINDOW};
 use crate::{
     ProtocolError,
     credit::{FAST_SHRINK_DIVISOR, ReceiveWindow},
@@ -14,8 +14,8 @@ use crate::{
 /// rate on paths of up to about one second; hop credit, not this window, keeps the queues short.
 const WINDOW_ROUND_TRIP: Duration = Duration::from_millis(500);
 
-/// An acknowledgement is due at once when it would free this much of the peer's resend buffer.
-const ACKNOWLEDGEMENT_BYTES: u64 = 256 * 1024;
+/// Replaces [`ACKNOWLEDGEMENT_BYTES`] after the peer's `Reclaim`. It costs a small cell per 16 large ones.
+const PROMPT_ACKNOWLEDGEMENT_BYTES: u64 = 32 * 1024;
 
 /// Credit is reclaimed only once this long has passed without a grant. That bounds the cells which a
 /// session costs if it regains its base window with each request.
@@ -58,7 +58,8 @@ pub struct StreamReceiver {
     reported_offset: u64,
     is_ended: bool,
     acknowledges_on_receipt: bool,
-    acknowledgement_threshold: u64,
+    /// The peer has sent a `Reclaim`.
+    acknowledges_promptly: bool,
     base_window: u32,
     window: ReceiveWindow,
     /// Credit that `window` has granted and no message has carried yet.
@@ -84,7 +85,7 @@ impl StreamReceiver {
             reported_offset: 0,
             is_ended: false,
             acknowledges_on_receipt: false,
-            acknowledgement_threshold: ACKNOWLEDGEMENT_THRESHOLD,
+            acknowledges_promptly: false,
             base_window,
             window: ReceiveWindow::new(base_window.min(MIN_WINDOW), now),
             unsent_credit: 0,
@@ -247,13 +248,17 @@ impl StreamReceiver {
 
     /// Takes the peer's `Reclaim`.
     pub fn handle_reclaim(&mut self) {
-        self.acknowledgement_threshold = MIN_READ_BYTES as u64;
+        self.acknowledges_promptly = true;
     }
 
     /// Returns whether so many bytes are unacknowledged that the caller's next timer must send an
     /// acknowledgement.
     pub fn has_reached_acknowledgement_threshold(&self) -> bool {
-        self.get_unacknowledged_bytes() >= self.acknowledgement_threshold
+        let threshold = match self.acknowledges_promptly {
+            true => MIN_READ_BYTES as u64,
+            false => ACKNOWLEDGEMENT_THRESHOLD,
+        };
+        self.get_unacknowledged_bytes() >= threshold
     }
 
     /// Releases the undelivered bytes. They earn no credit, and nothing may be delivered after them.
@@ -272,8 +277,12 @@ impl StreamReceiver {
     /// wait for data to share a cell with, or for the caller's timer.
     pub fn is_acknowledgement_due(&self) -> bool {
         let unreported_bytes = self.get_acknowledgeable_offset() - self.reported_offset;
+        let max_bytes = match self.acknowledges_promptly {
+            true => PROMPT_ACKNOWLEDGEMENT_BYTES,
+            false => ACKNOWLEDGEMENT_BYTES,
+        };
         self.unsent_credit > 0
-            || unreported_bytes >= ACKNOWLEDGEMENT_BYTES
+            || unreported_bytes >= max_bytes
             || (unreported_bytes > 0 && self.is_end_acknowledgeable())
     }
 

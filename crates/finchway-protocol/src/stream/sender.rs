@@ -1,7 +1,7 @@
 use std::time::{Duration, Instant};
 
 use super::{
-    ACKNOWLEDGEMENT_THRESHOLD, MAX_UNCONFIRMED_BYTES, MIN_READ_BYTES, MIN_WINDOW,
+    ACKNOWLEDGEMENT_BYTES, MAX_UNCONFIRMED_BYTES, MIN_READ_BYTES, MIN_WINDOW,
     resend_buffer::ResendBuffer,
 };
 use crate::{
@@ -295,7 +295,7 @@ impl StreamSender {
         if free_bytes >= MIN_READ_BYTES || buffered_bytes < MIN_READ_BYTES {
             return free_bytes.max(MIN_READ_BYTES);
         }
-        let is_acknowledged_lazily = (buffered_bytes as u64) < ACKNOWLEDGEMENT_THRESHOLD
+        let is_acknowledged_lazily = (buffered_bytes as u64) < ACKNOWLEDGEMENT_BYTES
             && self.get_unsent_bytes() < MIN_READ_BYTES;
         if is_acknowledged_lazily && !self.has_requested_reclaim {
             self.request_reclaim();

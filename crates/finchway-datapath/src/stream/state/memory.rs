@@ -25,9 +25,6 @@ const MEASUREMENT_INTERVAL_BYTES: usize = 64 * 1024;
 /// blocked. A slow reader's socket absorbs about 128 KiB at once, which must earn little.
 const PROVEN_WINDOW_DIVISOR: u64 = 4;
 
-/// 40 Mbit/s over 100 ms.
-const MAX_PROVEN_WINDOW_BYTES: u64 = 512 * 1024;
-
 #[derive(Default)]
 pub(super) struct BufferUsage {
     /// The bytes in the socket's send buffer when they were last measured, and those written since.
@@ -160,8 +157,9 @@ impl StreamState {
 
     fn get_window_memory(&self, memory: &MemoryAccount) -> WindowMemory {
         let byte_count = (self.get_confirmed_offset()).saturating_sub(self.usage.backlog_offset);
-        let proven_bytes = (byte_count / PROVEN_WINDOW_DIVISOR).min(MAX_PROVEN_WINDOW_BYTES);
-        memory.get_window_memory(self.charge, proven_bytes as usize)
+        let proven_bytes =
+            usize::try_from(byte_count / PROVEN_WINDOW_DIVISOR).unwrap_or(usize::MAX);
+        memory.get_window_memory(self.charge, proven_bytes)
     }
 
     fn measure_send_buffer(&mut self) {
