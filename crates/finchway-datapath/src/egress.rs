@@ -4,6 +4,7 @@ mod delay_meter;
 mod kist;
 mod local_destination;
 mod round;
+mod shared_delay;
 mod socket;
 pub(crate) mod teardown_pacer;
 #[cfg(test)]
@@ -79,7 +80,7 @@ impl Egress {
             continue_at: None,
             uplink,
             sockets: Vec::new(),
-            meter: DelayMeter::new(now),
+            meter: DelayMeter::default(),
             sample_bytes: None,
             ticks_until: now,
             pacer_limited_until: now,
@@ -93,7 +94,7 @@ impl Egress {
         if index >= self.sockets.len() {
             self.sockets.resize_with(index + 1, || None);
         }
-        self.sockets[index] = Some(GatedSocket::new(stream, self.uplink.kind, now)?);
+        self.sockets[index] = Some(GatedSocket::new(stream, &self.uplink, now)?);
         Ok(())
     }
 
@@ -126,8 +127,9 @@ impl Egress {
     /// Reports the queueing delay of a frame from the peer. The link's ACKs share it.
     pub fn set_input_delay(&mut self, index: usize, delay: Duration, now: Instant) {
         let delay = AckDelay::new(delay, now);
-        get_socket(&mut self.sockets, index).ack_delay = delay;
-        self.meter.record_heartbeat(index, delay);
+        let socket = get_socket(&mut self.sockets, index);
+        socket.ack_delay = delay;
+        self.uplink.record_heartbeat(socket.id, delay);
     }
 
     /// Returns whether the round has ended with writes that need not wait.
@@ -232,7 +234,7 @@ impl Egress {
 
     /// Returns the queueing delay in the round trips of all sockets, whatever its cause.
     pub fn get_queue_delay(&self) -> Duration {
-        self.meter.delay
+        self.uplink.get_delay()
     }
 
     /// Returns the uplink's rate in bytes per second.
@@ -281,7 +283,7 @@ impl Egress {
         }
         match socket.window.compute_granted_bytes(urgency, now) {
             0 => {
-                if self.meter.delay > MIN_BLOCKING_DELAY {
+                if self.uplink.get_delay() > MIN_BLOCKING_DELAY {
                     self.uplink.record_blocked_write(now);
                 }
                 Err(socket.window.schedule_retry(now))

@@ -2,51 +2,29 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_scheduler::{AckDelay, DelaySample, PathDelay, TimedWrite, WriteStatus};
+use finchway_scheduler::{DelaySample, TimedWrite, WriteStatus};
 
 use super::{Uplink, get_socket, socket::GatedSocket};
 
 /// Bounds the work for links that acknowledge nothing. It covers an RTT of one second.
 const MAX_TIMED_WRITE_COUNT: usize = 1024;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct DelayMeter {
     /// With their socket indexes.
     writes: Vec<(usize, TimedWrite)>,
     next_poll_at: Option<Instant>,
-    results: Vec<DelaySample>,
-    shared_delay: PathDelay,
-    /// The latest heartbeats of two different links, with their socket indexes.
-    heartbeats: [(usize, AckDelay); 2],
-    /// The mean queueing delay of all workers' links, as of the latest poll.
-    pub delay: Duration,
+    /// With the persistent delays of their links.
+    results: Vec<(DelaySample, Duration)>,
 }
 
 impl DelayMeter {
-    pub fn new(now: Instant) -> Self {
-        Self {
-            writes: Vec::new(),
-            next_poll_at: None,
-            results: Vec::new(),
-            shared_delay: PathDelay::new(now),
-            heartbeats: [(usize::MAX, AckDelay::new(Duration::ZERO, now)); 2],
-            delay: Duration::ZERO,
-        }
-    }
-
     pub fn get_next_timeout(&self) -> Option<Instant> {
         self.next_poll_at
     }
 
     pub fn remove_socket(&mut self, index: usize) {
         self.writes.retain(|(timed_index, _)| *timed_index != index);
-    }
-
-    pub fn record_heartbeat(&mut self, index: usize, delay: AckDelay) {
-        if self.heartbeats[0].0 != index {
-            self.heartbeats[1] = self.heartbeats[0];
-        }
-        self.heartbeats[0] = (index, delay);
     }
 
     /// Times the last `byte_count` bytes of `socket`, which has `index`.
@@ -82,9 +60,7 @@ impl DelayMeter {
         if self.next_poll_at.is_none_or(|poll_at| now < poll_at) {
             return;
         }
-        // One peer's delay may be that of its own uplink.
-        let [first, second] = self.heartbeats.map(|(_, delay)| delay.get_delay(now));
-        let downlink_delay = first.min(second);
+        let downlink_delay = uplink.get_downlink_delay(now);
         let (current, rate) = (uplink.describe_pacer(now), uplink.get_rate());
         self.writes.retain_mut(|(index, write)| {
             if write.get_poll_time() > now {
@@ -110,13 +86,13 @@ impl DelayMeter {
                         return false;
                     };
                     let link_delay = socket.path_delay.record_sample(delay, now);
-                    let shared_delay = self.shared_delay.record_sample(delay, now).min(link_delay);
-                    self.results.push(DelaySample {
-                        link: *index,
+                    let sample = DelaySample {
+                        link: socket.id,
                         is_to_client: socket.is_to_client,
-                        delay: delay - link_delay + shared_delay,
+                        delay,
                         ..result
-                    });
+                    };
+                    self.results.push((sample, link_delay));
                 }
                 // An uplink that drops packets gives hardly any other result.
                 WriteStatus::Inconclusive => {
@@ -134,7 +110,7 @@ impl DelayMeter {
             .map(|(_, write)| write.get_poll_time())
             .min();
         if !self.results.is_empty() {
-            self.delay = uplink.handle_samples(self.results.drain(..), now);
+            uplink.handle_samples(self.results.drain(..), now);
         }
     }
 }

@@ -18,6 +18,8 @@ const MAX_RETRANSMISSION_AGE: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct GatedSocket {
+    /// Unique among all sockets that any worker of the node has had.
+    pub id: usize,
     stream: Socket,
     pub window: SocketWindow,
     pub acks: AckPredictor,
@@ -31,8 +33,9 @@ pub(super) struct GatedSocket {
 }
 
 impl GatedSocket {
-    pub fn new(stream: Socket, kind: SchedulerKind, now: Instant) -> io::Result<Self> {
+    pub fn new(stream: Socket, uplink: &Uplink, now: Instant) -> io::Result<Self> {
         let mut socket = Self {
+            id: uplink.allocate_socket_id(),
             window: SocketWindow::new(stream.read_tcp_info()?, now),
             stream,
             acks: AckPredictor::default(),
@@ -43,7 +46,7 @@ impl GatedSocket {
             uses_reno: true,
             is_to_client: false,
         };
-        if kind == SchedulerKind::Paced {
+        if uplink.kind == SchedulerKind::Paced {
             socket
                 .stream
                 .set_option(SocketOption::UnsentLowWater(UNSENT_LOW_WATER_BYTES))?;

@@ -1,5 +1,7 @@
 //! Egress on a socket in memory.
 
+use std::sync::atomic::Ordering;
+
 use super::*;
 use crate::testing::memory_socket::Wire;
 
@@ -36,6 +38,20 @@ fn few_interactive_writes_need_no_reading_and_leave_no_timer() {
         ),
         (0, None)
     );
+}
+
+#[test]
+fn links_with_one_socket_index_on_two_workers_are_different_links() {
+    let (now, delay) = (Instant::now(), Duration::from_millis(50));
+    let uplink = Arc::new(Uplink::new(SchedulerKind::Paced, None, now));
+    let shared_delays = Shard::create_all(2).map(|shard| {
+        let (_, [socket, _]) = Wire::create_pair(0, Default::default());
+        let mut egress = Egress::new(uplink.clone(), shard, now);
+        egress.add_socket(0, socket, now).unwrap();
+        (0..2).for_each(|_| egress.set_input_delay(0, delay, now));
+        uplink.get_downlink_delay(now)
+    });
+    assert_eq!(Vec::from_iter(shared_delays), [Duration::ZERO, delay]);
 }
 
 #[test]
@@ -123,7 +139,7 @@ fn local_destination_is_charged_only_while_it_shares_the_queue() {
         [(0, 5, false), (20, 0, false), (20, 5, true), (0, 0, true)]
     {
         set_local_rtt(egress, rtt_ms, now);
-        egress.meter.delay = Duration::from_millis(queue_ms);
+        (egress.uplink.delay_micros).store(1000 * queue_ms, Ordering::Relaxed);
         let initial_bytes = egress.uplink.describe_pacer(now).charged_bytes;
         for _ in 0..100 {
             egress.record_destination_write(0, 100_000, Urgency::Bulk, now);

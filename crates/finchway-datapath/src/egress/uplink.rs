@@ -1,14 +1,16 @@
 //! The pacer and the rate controller that all workers share.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use finchway_scheduler::{
-    DelaySample, InputLimit, Pacer, RateController, SchedulerKind, TICK, Urgency,
+    AckDelay, DelaySample, InputLimit, Pacer, RateController, SchedulerKind, TICK, Urgency,
 };
 use parking_lot::Mutex;
+
+use super::shared_delay::SharedDelay;
 
 /// The pacing rate of a baseline scheduler without `bandwidth_rate`: 400 Gbit/s.
 const UNLIMITED_RATE: u64 = 50_000_000_000;
@@ -24,7 +26,10 @@ pub struct Uplink {
     pub(super) kind: SchedulerKind,
     pub(super) tcp_info_read_count: AtomicU64,
     rate: AtomicU64,
+    pub(super) delay_micros: AtomicU64,
     foreign_delay_micros: AtomicU64,
+    next_socket_id: AtomicUsize,
+    shared_delay: Mutex<SharedDelay>,
     state: Mutex<State>,
 }
 
@@ -47,7 +52,10 @@ impl Uplink {
             kind,
             tcp_info_read_count: AtomicU64::new(0),
             rate: AtomicU64::new(0),
+            delay_micros: AtomicU64::new(0),
             foreign_delay_micros: AtomicU64::new(0),
+            next_socket_id: AtomicUsize::new(0),
+            shared_delay: Mutex::new(SharedDelay::new(now)),
             state: Mutex::new(State {
                 pacer: Pacer::new(UNLIMITED_RATE, now),
                 controller: RateController::new(now),
@@ -105,7 +113,7 @@ impl Uplink {
 
     /// See [`RateController::get_delay`].
     pub fn get_delay(&self) -> Duration {
-        self.state.lock().controller.get_delay()
+        Duration::from_micros(self.delay_micros.load(Relaxed))
     }
 
     /// See [`RateController::has_filled_link`].
@@ -223,18 +231,33 @@ impl Uplink {
         self.state.lock().describe_pacer(now)
     }
 
-    /// Returns the recent mean of all workers' samples.
+    pub(super) fn allocate_socket_id(&self) -> usize {
+        self.next_socket_id.fetch_add(1, Relaxed)
+    }
+
+    pub(super) fn record_heartbeat(&self, link_id: usize, delay: AckDelay) {
+        self.shared_delay.lock().record_heartbeat(link_id, delay);
+    }
+
+    /// See [`SharedDelay::get_downlink_delay`].
+    pub(super) fn get_downlink_delay(&self, now: Instant) -> Duration {
+        self.shared_delay.lock().get_downlink_delay(now)
+    }
+
+    /// Takes `samples`, each with the persistent delay of its link.
     pub(super) fn handle_samples(
         &self,
-        samples: impl Iterator<Item = DelaySample>,
+        samples: impl Iterator<Item = (DelaySample, Duration)>,
         now: Instant,
-    ) -> Duration {
+    ) {
         let state = &mut self.state.lock();
-        for sample in samples {
-            state.controller.handle_sample(sample, now);
-            state.record_delay(sample.delay, now);
+        for (sample, link_delay) in samples {
+            let delay = (self.shared_delay.lock()).remove_link_delay(sample.delay, link_delay, now);
+            (state.controller).handle_sample(DelaySample { delay, ..sample }, now);
+            state.record_delay(delay, now);
         }
-        state.controller.get_delay()
+        let delay = state.controller.get_delay();
+        self.delay_micros.store(delay.as_micros() as u64, Relaxed);
     }
 
     fn update_rates(&self, state: &mut State, now: Instant) {
