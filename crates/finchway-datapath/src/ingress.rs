@@ -4,9 +4,9 @@
 //! |---|---|
 //! | `meter`, `link_delay` | The rates, bulk flows and one-way delay of each source |
 //! | `estimator`, `arrivals`, `queue_detector`, `queue_measurement`, `rate_probe` | The rate of a bottleneck |
-//! | `downlink`, `shared_delay`, `disputed_delay`, `unshared_delay` | Applies that to the input of all workers |
-//! | `source_limit` | Applies it to a source whose delay no other shares |
-//! | `division`, `share_trial` | Each source's share of that rate |
+//! | `downlink`, `shared_delay`, `disputed_delay`, `unshared_delay` | The node's controller, which applies that to all input |
+//! | `source_limit`, `server_source` | Applies it to a source whose delay no other shares |
+//! | `shares`, `division`, `share_trial` | Each source's share of that rate |
 //! | `link_rates` | Announces the shares to peers |
 //! | `server_windows`, `budget`, `request_queue`, `answer_history`, `cpu_shortage` | Lease servers' windows at the rate that links leave |
 //! | `stream_input`, `flow`, `window_size`, `backlog_target`, `refill_timer`, `flight_timer`, `receive_buffer` | The window of one server |
@@ -33,9 +33,11 @@ mod rate_probe;
 pub(crate) mod receive_buffer;
 mod refill_timer;
 mod request_queue;
+mod server_source;
 mod server_windows;
 mod share_trial;
 mod shared_delay;
+mod shares;
 mod source_limit;
 mod stream_input;
 #[cfg(test)]
@@ -50,14 +52,14 @@ use std::{
 };
 
 use finchway_protocol::frame::Demand;
-use finchway_scheduler::{DecayingMaximum, MovingAverage, RateMeter, SchedulerKind};
+use finchway_scheduler::{DecayingMaximum, RateMeter, SchedulerKind};
 
 pub use self::{downlink::Downlink, receive_buffer::InitialWindow};
 use self::{
-    downlink::{Budget, REPORT_INTERVAL},
+    downlink::{Budget, REPORT_INTERVAL, Report},
     link_rates::{Announcement, LinkRates},
     server_windows::ServerWindows,
-    source_limit::SourceLimit,
+    shares::{DIVISION_INTERVAL, LinkClaims},
 };
 pub(crate) use self::{
     meter::Transfer,
@@ -69,10 +71,6 @@ use crate::{PACKET_HEADER_BYTES, SocketIo, Uplink, table::StreamKey};
 /// The payload of a full segment with timestamps.
 const SEGMENT_PAYLOAD_BYTES: usize = 1448;
 
-/// The time between two divisions of the downlink, unless a link starts to send bulk or the
-/// estimate changes by [`URGENT_CHANGE`].
-const DIVISION_INTERVAL: Duration = Duration::from_millis(50);
-
 /// A change of this fraction of the downlink's rate uses up the estimate's margin.
 const URGENT_CHANGE: f64 = 0.03;
 
@@ -83,7 +81,7 @@ const SATURATED_FRACTION: f64 = 0.85;
 const NORMAL_LATENESS: Duration = Duration::from_micros(2500);
 const MAX_STALL: Duration = Duration::from_millis(15);
 
-/// One worker's part of the downlink.
+/// One worker's input: it reports to the node's [`Downlink`], and applies what that publishes.
 ///
 /// Record all input and all writes. In each iteration of the event loop, call
 /// [`update_rates`](Self::update_rates), and then take the announcements, requests and turns that are due.
@@ -95,18 +93,17 @@ pub(crate) struct Ingress {
     budget: Budget,
     links: LinkRates,
     pub servers: ServerWindows,
-    server_limit: SourceLimit,
-    /// Wire bytes that the downlink does not know of yet.
+    /// The wire bytes since the previous iteration: all of them, and those that are not from servers.
     unreported_bytes: f64,
-    input: RateMeter,
-    low_rate: MovingAverage,
+    unleased_bytes: f64,
+    /// All input but that of servers.
+    link_input: RateMeter,
     /// The longest recent time in seconds for which this worker has not run.
     stall: DecayingMaximum,
     reported_at: Instant,
-    division_due_at: Instant,
-    divided_rate: f64,
-    /// The part of the budget that belongs to this worker.
-    budget_fraction: f64,
+    claims_due_at: Instant,
+    /// A link has started to send bulk since the latest claims.
+    has_new_claim: bool,
 }
 
 impl Ingress {
@@ -115,18 +112,16 @@ impl Ingress {
             worker,
             is_enabled: kind == SchedulerKind::Paced,
             budget: downlink.get_budget(),
-            downlink,
             links: LinkRates::new(now),
-            servers: ServerWindows::new(now),
-            server_limit: SourceLimit::default(),
+            servers: ServerWindows::new(&downlink, downlink.take_turn_shard(), now),
+            downlink,
             unreported_bytes: 0.0,
-            input: RateMeter::new(meter::RATE_TIME_CONSTANT, now),
-            low_rate: MovingAverage::new(0.0, Duration::from_millis(800), now),
+            unleased_bytes: 0.0,
+            link_input: RateMeter::new(meter::RATE_TIME_CONSTANT, now),
             stall: DecayingMaximum::new(Duration::from_secs(2), now),
             reported_at: now,
-            division_due_at: now,
-            divided_rate: 0.0,
-            budget_fraction: 1.0,
+            claims_due_at: now,
+            has_new_claim: false,
         }
     }
 
@@ -163,7 +158,7 @@ impl Ingress {
         if demand != Demand::Low
             && (self.links).record_bulk(socket, Some(transfer), wire_bytes, demand, now)
         {
-            self.division_due_at = now;
+            self.has_new_claim = true;
         }
     }
 
@@ -171,7 +166,7 @@ impl Ingress {
     pub fn record_padding(&mut self, socket: usize, byte_count: usize, now: Instant) {
         let wire_bytes = to_wire_bytes(byte_count);
         if (self.links).record_bulk(socket, None, wire_bytes, Demand::MAX, now) {
-            self.division_due_at = now;
+            self.has_new_claim = true;
         }
     }
 
@@ -219,8 +214,6 @@ impl Ingress {
             return Demand::Low;
         }
         self.unreported_bytes += to_wire_bytes(byte_count);
-        self.server_limit.record_input(to_wire_bytes(byte_count));
-        self.input.record_amount(to_wire_bytes(byte_count), now);
         self.servers
             .record_arrival(input, byte_count, unsent_bytes, now)
     }
@@ -238,7 +231,7 @@ impl Ingress {
         let budget = &self.budget;
         let is_saturated = (budget.is_measured
             && budget.arrival_rate > SATURATED_FRACTION * budget.rate)
-            || self.links.limited_rate > budget.arrival_rate / 2.0;
+            || budget.limited_rate > budget.arrival_rate / 2.0;
         is_saturated.then_some(budget.arrival_rate)
     }
 
@@ -251,54 +244,55 @@ impl Ingress {
 
     /// Exchanges measurements for the current budget, if that is due.
     pub fn update_rates(&mut self, uplink: &Uplink, now: Instant) {
-        if now - self.reported_at >= REPORT_INTERVAL && self.is_enabled {
-            self.downlink.record_uplink(uplink);
-            self.links.set_max_rate(uplink.get_input_limit());
-            self.update_budget(now);
+        if self.unreported_bytes > 0.0 {
+            (self.downlink).record_input(mem::take(&mut self.unreported_bytes));
+            (self.servers.budget).charge_input(mem::take(&mut self.unleased_bytes), now);
         }
-    }
-
-    fn update_budget(&mut self, now: Instant) {
+        if now - self.reported_at < REPORT_INTERVAL || !self.is_enabled {
+            return;
+        }
         self.reported_at = now;
-        let stall = self.stall.get_maximum(now);
-        let mut samples = self.links.collect_samples(stall, &self.budget, now);
-        if let Some(mut sample) = self.servers.compute_sample(now) {
-            sample.delay = (sample.delay - stall).max(0.0);
-            if sample.rate > 0.0 {
-                self.server_limit.record_sample(&sample, &self.budget, now);
-            }
-            samples.push(sample);
+        self.downlink.record_uplink(uplink);
+        let report = self.create_report(now);
+        let (budget, is_division_due) = self.downlink.submit_report(self.worker, report, now);
+        self.budget = budget;
+        if is_division_due || self.has_new_claim || now >= self.claims_due_at {
+            self.submit_claims(now);
         }
-        let wire_bytes = mem::take(&mut self.unreported_bytes);
-        self.budget = (self.downlink).report_input(self.worker, wire_bytes, samples, now);
-        let change = self.budget.rate / self.divided_rate - 1.0;
-        if now >= self.division_due_at || change.abs() > URGENT_CHANGE {
-            (self.division_due_at, self.divided_rate) = (now + DIVISION_INTERVAL, self.budget.rate);
-            self.divide_budget(now);
+        if let Some(shares) = self.downlink.take_shares(self.worker) {
+            self.links.assign_shares(&shares, &budget, now);
         }
-        let rate = self.budget_fraction * self.budget.rate;
-        let server_rate = self.servers.get_meter().get_rate(now);
-        let link_rate = self.input.get_rate(now) - server_rate;
-        let rate = rate.min(self.server_limit.get_limit() + link_rate);
-        self.servers.set_rate(rate, &self.budget, now);
+        self.servers.set_rate(budget.lease_rate, &budget, now);
     }
 
-    fn divide_budget(&mut self, now: Instant) {
-        let mut claims = self.links.collect_claims(now);
-        claims.extend(self.servers.get_meter().compute_claim(now));
-        let bulk_rate: f64 = claims.iter().map(|claim| claim.bulk_rate).sum();
-        self.low_rate
-            .record_sample(self.input.get_rate(now) - bulk_rate, now);
-        let low_rate = self.low_rate.get_average().max(0.0);
-        let (shares, other_rate) = self.downlink.claim_shares(self.worker, claims, low_rate);
-        self.links.assign_shares(&shares, &self.budget, now);
-        self.budget_fraction = (1.0 - other_rate / self.budget.rate).max(0.1);
+    fn create_report(&mut self, now: Instant) -> Report {
+        let stall = self.stall.get_maximum(now);
+        Report {
+            link_samples: self.links.collect_samples(stall, &self.budget, now),
+            link_count: self.links.link_count,
+            link_rate: self.link_input.get_rate(now),
+            limited_rate: self.links.limited_rate,
+            host_delay: stall + self.servers.cpu_shortage.compute_own_delay(now),
+            has_request_backlog: self.servers.has_held_requests(now),
+        }
+    }
+
+    fn submit_claims(&mut self, now: Instant) {
+        self.claims_due_at = now + DIVISION_INTERVAL;
+        let claims = self.links.collect_claims(now);
+        let bulk_rate: f64 = claims.iter().map(|(_, claim)| claim.bulk_rate).sum();
+        let claims = LinkClaims {
+            claims,
+            low_rate: self.link_input.get_rate(now) - bulk_rate,
+            is_urgent: mem::take(&mut self.has_new_claim),
+        };
+        self.downlink.submit_claims(self.worker, claims, now);
     }
 
     fn record_unpaced_input(&mut self, wire_bytes: f64, now: Instant) {
         self.unreported_bytes += wire_bytes;
-        self.input.record_amount(wire_bytes, now);
-        self.servers.budget.charge_input(wire_bytes, now);
+        self.unleased_bytes += wire_bytes;
+        self.link_input.record_amount(wire_bytes, now);
     }
 }
 

@@ -1,14 +1,16 @@
-//! The part of the downlink that a worker's servers may use, and their leases of it.
+//! The part of the downlink that servers may use, and their leases of it. All workers lease from one bucket.
 //!
 //! Whatever lets a server send, a request or a read, first leases the bytes that it will bring. Input
 //! without a lease is charged when it arrives, so servers take what links leave.
 
 use std::{
     mem,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use finchway_scheduler::{RateMeter, TokenBucket};
+use parking_lot::Mutex;
 
 use super::{
     SEGMENT_PAYLOAD_BYTES,
@@ -58,29 +60,63 @@ impl Lessee {
     }
 }
 
-pub(super) struct WindowBudget {
+/// The tokens of a node.
+#[derive(Debug)]
+pub(super) struct SharedBucket {
     bucket: TokenBucket,
     /// The downlink's rate, to which the bucket's rate adds that of unused leases.
     rate: f64,
-    is_loaded: bool,
     is_measured: bool,
-    has_waiting_turns: bool,
+    extra_depth: f64,
+    /// The workers whose turns wait for the bucket.
+    waiting_count: usize,
     /// The time and the size of the latest lease of a turn, and of a request.
     latest_leases: [(Instant, usize); 2],
     /// Leased bytes that never came, with a short and a long time constant.
     unused_leases: [RateMeter; 2],
 }
 
-impl WindowBudget {
+/// One worker's access to the [`SharedBucket`], with the arguments of its latest [`Self::set_rate`].
+pub(super) struct WindowBudget {
+    shared: Arc<Mutex<SharedBucket>>,
+    rate: f64,
+    is_loaded: bool,
+    is_measured: bool,
+    has_waiting_turns: bool,
+}
+
+impl SharedBucket {
     pub fn new(rate: f64, now: Instant) -> Self {
         Self {
             bucket: TokenBucket::new(rate, 0.0, now),
             rate,
+            is_measured: false,
+            extra_depth: 0.0,
+            waiting_count: 0,
+            latest_leases: [(now, 0); 2],
+            unused_leases: [1, 10].map(|factor| RateMeter::new(factor * RATE_TIME_CONSTANT, now)),
+        }
+    }
+
+    fn update_rate(&mut self, now: Instant) {
+        // On a measured downlink, only many small leases average out.
+        let unused_rate = self.unused_leases[usize::from(self.is_measured)].get_rate(now);
+        let rate = self.rate + unused_rate.min(self.rate);
+        let depth = f64::from(self.waiting_count > 0) * rate * BACKLOGGED_DEPTH.as_secs_f64()
+            + self.extra_depth;
+        self.bucket.set_rate(rate, depth, now);
+    }
+}
+
+impl WindowBudget {
+    pub fn new(shared: Arc<Mutex<SharedBucket>>) -> Self {
+        let rate = shared.lock().rate;
+        Self {
+            shared,
+            rate,
             is_loaded: false,
             is_measured: false,
             has_waiting_turns: false,
-            latest_leases: [(now, 0); 2],
-            unused_leases: [1, 10].map(|factor| RateMeter::new(factor * RATE_TIME_CONSTANT, now)),
         }
     }
 
@@ -94,7 +130,11 @@ impl WindowBudget {
 
     pub fn set_rate(&mut self, rate: f64, is_measured: bool, is_loaded: bool, now: Instant) {
         (self.rate, self.is_measured, self.is_loaded) = (rate, is_measured, is_loaded);
-        self.update_bucket(now);
+        let shared = &mut *self.shared.lock();
+        (shared.rate, shared.is_measured) = (rate, is_measured);
+        // A rate that is only a guess must not slow a single fetch down.
+        shared.extra_depth = f64::from(!(is_measured || is_loaded)) * DEFAULT_WINDOW_BYTES as f64;
+        shared.update_rate(now);
     }
 
     /// Applies the limits of a loaded downlink until the next [`Self::set_rate`].
@@ -121,19 +161,25 @@ impl WindowBudget {
 
     /// Returns the time from which `lessee` may have its next lease.
     pub fn compute_ready_time(&self, lessee: Lessee, now: Instant) -> Instant {
-        let is_request = lessee == Lessee::Request;
-        let (leased_at, byte_count) = self.latest_leases[usize::from(is_request)];
+        let (shared, is_request) = (self.shared.lock(), lessee == Lessee::Request);
+        let (leased_at, byte_count) = shared.latest_leases[usize::from(is_request)];
         let interval = byte_count as f64 / (lessee.get_min_fraction() * self.rate);
         // A request may overdraw the bucket by one turn, and so never waits for it.
         let min_tokens =
-            f64::from(is_request) * (self.get_extra_depth() - self.get_burst_bytes() as f64);
-        (self.bucket.compute_ready_time(min_tokens, now))
+            f64::from(is_request) * (shared.extra_depth - self.get_burst_bytes() as f64);
+        (shared.bucket.compute_ready_time(min_tokens, now))
             .min((leased_at + Duration::from_secs_f64(interval)).max(now))
     }
 
     pub fn set_waiting_turns(&mut self, has_waiting_turns: bool, now: Instant) {
         if mem::replace(&mut self.has_waiting_turns, has_waiting_turns) != has_waiting_turns {
-            self.update_bucket(now);
+            let shared = &mut *self.shared.lock();
+            if has_waiting_turns {
+                shared.waiting_count += 1;
+            } else {
+                shared.waiting_count -= 1;
+            }
+            shared.update_rate(now);
         }
     }
 
@@ -146,9 +192,10 @@ impl WindowBudget {
         now: Instant,
     ) {
         lease.byte_count += byte_count;
-        self.bucket.charge_tokens(to_wire_bytes(byte_count), now);
+        let shared = &mut *self.shared.lock();
+        shared.bucket.charge_tokens(to_wire_bytes(byte_count), now);
         if let Some(lessee) = lessee {
-            self.latest_leases[usize::from(lessee == Lessee::Request)] = (now, byte_count);
+            shared.latest_leases[usize::from(lessee == Lessee::Request)] = (now, byte_count);
         }
     }
 
@@ -165,32 +212,23 @@ impl WindowBudget {
         match mem::take(&mut lease.byte_count) {
             0 => {}
             byte_count if self.is_loaded => {
-                let [quick, slow] = &mut self.unused_leases;
+                let [quick, slow] = &mut self.shared.lock().unused_leases;
                 quick.record_amount(byte_count as f64, now);
                 slow.record_amount(byte_count.min(FIRST_WINDOW_BYTES) as f64, now);
             }
-            byte_count => self.bucket.charge_tokens(-to_wire_bytes(byte_count), now),
+            byte_count => {
+                (self.shared.lock().bucket).charge_tokens(-to_wire_bytes(byte_count), now)
+            }
         }
     }
 
     /// Charges input that has no lease.
     pub fn charge_input(&mut self, wire_bytes: f64, now: Instant) {
-        let max_bytes = (self.bucket.get_tokens(now) + self.rate * MAX_DEBT).max(0.0);
-        self.bucket.charge_tokens(wire_bytes.min(max_bytes), now);
-    }
-
-    /// Returns the tokens that keep a rate that is only a guess from slowing a single fetch down.
-    fn get_extra_depth(&self) -> f64 {
-        f64::from(!(self.is_measured || self.is_loaded)) * DEFAULT_WINDOW_BYTES as f64
-    }
-
-    fn update_bucket(&mut self, now: Instant) {
-        // On a measured downlink, only many small leases average out.
-        let unused_rate = self.unused_leases[usize::from(self.is_measured)].get_rate(now);
-        let rate = self.rate + unused_rate.min(self.rate);
-        let depth = f64::from(self.has_waiting_turns) * rate * BACKLOGGED_DEPTH.as_secs_f64()
-            + self.get_extra_depth();
-        self.bucket.set_rate(rate, depth, now);
+        if wire_bytes > 0.0 {
+            let bucket = &mut self.shared.lock().bucket;
+            let max_bytes = (bucket.get_tokens(now) + self.rate * MAX_DEBT).max(0.0);
+            bucket.charge_tokens(wire_bytes.min(max_bytes), now);
+        }
     }
 }
 
@@ -202,7 +240,8 @@ mod tests {
     fn only_waiting_turns_make_up_for_a_late_wake_up() {
         for (was_waiting, expected_count) in [(false, 1), (true, 9)] {
             let started_at = Instant::now();
-            let (mut budget, mut lease) = (WindowBudget::new(1e6, started_at), Default::default());
+            let shared = Arc::new(Mutex::new(SharedBucket::new(1e6, started_at)));
+            let (mut budget, mut lease) = (WindowBudget::new(shared), Default::default());
             budget.set_rate(1e6, true, true, started_at);
             budget.extend_lease(&mut lease, 950, Some(Lessee::Turn), started_at);
             budget.set_waiting_turns(was_waiting, started_at);

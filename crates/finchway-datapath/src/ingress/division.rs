@@ -1,4 +1,4 @@
-//! Divides the bulk part of the downlink among sources: links, and each worker's servers.
+//! Divides the bulk part of the downlink among sources: links, and the servers.
 
 use super::arrivals::CELL_BYTES;
 

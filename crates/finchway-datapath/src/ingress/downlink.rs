@@ -1,17 +1,25 @@
-//! What all workers of a node know about its downlink.
+//! The node's one controller of its downlink. Workers report their measurements, and apply the
+//! [`Budget`] and the shares that it publishes.
 
 use std::{
     mem,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
+use finchway_scheduler::priority::Shard;
 use parking_lot::Mutex;
 
 use super::{
+    budget::SharedBucket,
     disputed_delay::DisputedDelay,
-    division::{Claim, divide_rate},
     estimator::{Estimator, INITIAL_RATE},
+    server_source::ServerSource,
     shared_delay::{DelayAgreement, MIN_LINK_DELAY, compute_link_delay},
+    shares::{Division, LinkClaims, LinkShares},
     unshared_delay::{DelayHistory, remove_unshared_delay},
 };
 use crate::Uplink;
@@ -31,9 +39,6 @@ const LARGE_LINK_FRACTION: f64 = 0.03;
 const PROVEN_FRACTION: f64 = 0.8;
 const UNANIMOUS_DELAY: f64 = 0.004;
 
-/// Recent low-rate input reserves at most this fraction of the limit. In a surge, it is the start of bulk.
-const MAX_LOW_RATE_FRACTION: f64 = 2.0 / 3.0;
-
 #[derive(Clone, Copy, Debug)]
 pub(super) struct DelaySample {
     pub is_link: bool,
@@ -43,8 +48,22 @@ pub(super) struct DelaySample {
     pub history: Option<DelayHistory>,
 }
 
-/// The estimate, as a worker applies it. Rates are in wire bytes per second.
-#[derive(Clone, Copy, Debug)]
+/// What one worker has measured. Rates are in wire bytes per second.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Report {
+    pub link_samples: Vec<DelaySample>,
+    pub link_count: usize,
+    /// All input but that of servers.
+    pub link_rate: f64,
+    /// The input of the links that have reached a limit of their own.
+    pub limited_rate: f64,
+    /// The seconds of the servers' delay that this worker may have caused.
+    pub host_delay: f64,
+    pub has_request_backlog: bool,
+}
+
+/// A snapshot of the controller, which is the same for all workers. Rates are in wire bytes per second.
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Budget {
     pub rate: f64,
     /// A queue has shown the downlink's rate, so links are limited too.
@@ -56,22 +75,35 @@ pub(super) struct Budget {
     pub low_rate_gain: f64,
     /// The mean delay in seconds that two links have without a witness.
     pub unrefuted_delay: f64,
+    /// `rate`, or less if the servers have a limit of their own. They take what links leave of it.
+    pub lease_rate: f64,
+    /// What all links may send together, whatever the downlink carries: their ACKs and credit must fit the uplink.
+    pub max_link_rate: f64,
+    /// These three sum the reports of all workers.
+    pub link_count: usize,
+    pub limited_rate: f64,
+    pub has_request_backlog: bool,
 }
 
 #[derive(Debug)]
 pub struct Downlink {
+    /// Is locked before `servers`.
     state: Mutex<State>,
+    /// The running total of the input in wire bytes.
+    total_bytes: AtomicU64,
+    pub(super) servers: Arc<Mutex<ServerSource>>,
+    pub(super) server_bucket: Arc<Mutex<SharedBucket>>,
+    /// The workers' parts in the order of turns, until they take them.
+    turn_shards: Mutex<Vec<Shard>>,
 }
 
 #[derive(Debug)]
 struct State {
-    samples: Vec<Vec<DelaySample>>,
-    claims: Vec<(Vec<Claim>, f64)>,
-    total_bytes: f64,
+    reports: Vec<Report>,
+    division: Division,
+    budget: Budget,
     updated_at: Instant,
     estimator: Estimator,
-    shared_delay: f64,
-    unrefuted_delay: f64,
     agreement: DelayAgreement,
     proven_rate: f64,
     dispute: DisputedDelay,
@@ -81,17 +113,25 @@ impl Downlink {
     pub fn new(worker_count: usize, now: Instant) -> Self {
         Self {
             state: Mutex::new(State {
-                samples: vec![Vec::new(); worker_count],
-                claims: vec![Default::default(); worker_count],
-                total_bytes: 0.0,
+                reports: vec![Report::default(); worker_count],
+                division: Division::new(worker_count, now),
+                budget: Budget {
+                    rate: INITIAL_RATE,
+                    low_rate_gain: 1.0,
+                    lease_rate: INITIAL_RATE,
+                    max_link_rate: f64::INFINITY,
+                    ..Budget::default()
+                },
                 updated_at: now,
                 estimator: Estimator::new(0.0, now),
-                shared_delay: 0.0,
-                unrefuted_delay: 0.0,
                 agreement: DelayAgreement::default(),
                 proven_rate: 0.0,
                 dispute: DisputedDelay::default(),
             }),
+            total_bytes: AtomicU64::new(0),
+            servers: Arc::new(Mutex::new(ServerSource::new(now))),
+            server_bucket: Arc::new(Mutex::new(SharedBucket::new(INITIAL_RATE, now))),
+            turn_shards: Mutex::new(Shard::create_all(worker_count).collect()),
         }
     }
 
@@ -102,13 +142,19 @@ impl Downlink {
     }
 
     pub(super) fn get_budget(&self) -> Budget {
-        self.state.lock().compute_budget()
+        self.state.lock().budget
+    }
+
+    pub(super) fn take_turn_shard(&self) -> Shard {
+        (self.turn_shards.lock().pop()).expect("each worker takes one shard")
     }
 
     pub(super) fn record_uplink(&self, uplink: &Uplink) {
         let rate = uplink.get_rate() as f64;
         let uplink_capacity = uplink.get_capacity();
+        let max_link_rate = uplink.get_input_limit();
         let mut state = self.state.lock();
+        state.budget.max_link_rate = max_link_rate;
         state.estimator.uplink_capacity = uplink_capacity.map_or(f64::INFINITY, |rate| rate as f64);
         // Few downlinks are slower than their uplink, whose estimate may be twice its rate, and more
         // on a slow line.
@@ -116,54 +162,84 @@ impl Downlink {
         state.estimator.assume_capacity(capacity);
     }
 
-    /// Takes a worker's `wire_bytes` of input since its previous report, and its current `samples`.
-    pub(super) fn report_input(
-        &self,
-        worker: usize,
-        wire_bytes: f64,
-        samples: Vec<DelaySample>,
-        now: Instant,
-    ) -> Budget {
-        let mut state = self.state.lock();
-        state.total_bytes += wire_bytes;
-        state.samples[worker] = samples;
-        if now - state.updated_at >= REPORT_INTERVAL {
-            state.update_estimates(now);
-        }
-        state.compute_budget()
+    /// Call in each iteration that has input. The estimator measures rates over a few reports, so input
+    /// that waited for its worker's next report would distort them.
+    pub(super) fn record_input(&self, wire_bytes: f64) {
+        self.total_bytes.fetch_add(wire_bytes as u64, Relaxed);
     }
 
-    /// Returns the shares of a worker's `claims`, and the rate that the other workers take. The
-    /// worker's input outside its claims has `low_rate`.
-    pub(super) fn claim_shares(
+    /// Replaces the report of `worker`. Returns the budget, and whether a division is due.
+    pub(super) fn submit_report(
         &self,
         worker: usize,
-        claims: Vec<Claim>,
-        low_rate: f64,
-    ) -> (Vec<f64>, f64) {
-        let mut state = self.state.lock();
-        let (claim_count, rate) = (claims.len(), state.get_limit());
-        state.claims[worker] = (claims, low_rate);
-        let total_low_rate = state.compute_low_rate();
-        let (earlier, later) = state.claims.split_at(worker);
-        let claims = later.iter().chain(earlier).flat_map(|(claims, _)| claims);
-        let claims: Vec<_> = claims.copied().collect();
-        drop(state);
-        let mut shares = divide_rate(
-            rate - total_low_rate.min(MAX_LOW_RATE_FRACTION * rate),
-            &claims,
-        );
-        let other_rate: f64 = shares.drain(claim_count..).sum();
-        (shares, other_rate + total_low_rate - low_rate)
+        report: Report,
+        now: Instant,
+    ) -> (Budget, bool) {
+        let state = &mut *self.state.lock();
+        state.reports[worker] = report;
+        if now - state.updated_at >= REPORT_INTERVAL {
+            let total_bytes = self.total_bytes.load(Relaxed) as f64;
+            state.update_budget(total_bytes, &self.servers, now);
+        }
+        (state.budget, state.division.is_due(state.budget.rate, now))
+    }
+
+    /// Replaces the claims of `worker`, and divides the downlink if that is due.
+    pub(super) fn submit_claims(&self, worker: usize, claims: LinkClaims, now: Instant) {
+        let state = &mut *self.state.lock();
+        state.division.record_claims(worker, claims, now);
+        if state.division.is_due(state.budget.rate, now) {
+            let (claim, rate) = {
+                let meter = &self.servers.lock().meter;
+                (meter.compute_claim(now), meter.get_rate(now))
+            };
+            (state.division).divide_limit(state.budget.rate, claim, rate, now);
+        }
+    }
+
+    /// See [`Division::take_shares`].
+    pub(super) fn take_shares(&self, worker: usize) -> Option<LinkShares> {
+        self.state.lock().division.take_shares(worker)
     }
 }
 
 impl State {
-    fn update_estimates(&mut self, now: Instant) {
+    fn update_budget(&mut self, total_bytes: f64, servers: &Mutex<ServerSource>, now: Instant) {
+        let reports = self.reports.iter();
+        let host_delay = (reports.clone().map(|report| report.host_delay)).fold(0.0, f64::max);
+        let (server_sample, server_limit) = {
+            let servers = &mut *servers.lock();
+            let sample = servers.compute_sample(host_delay, now);
+            if let Some(sample) = sample.filter(|sample| sample.rate > 0.0) {
+                servers.limit.record_sample(&sample, &self.budget, now);
+            }
+            (sample, servers.limit.get_limit())
+        };
+        let link_samples = reports.flat_map(|report| &report.link_samples).copied();
+        self.update_estimates(
+            total_bytes,
+            link_samples.chain(server_sample).collect(),
+            now,
+        );
+        let (rate, reports) = (self.get_limit(), self.reports.iter());
+        let link_rate: f64 = reports.clone().map(|report| report.link_rate).sum();
+        self.budget = Budget {
+            rate,
+            is_measured: self.estimator.is_measured(),
+            arrival_rate: self.estimator.get_arrival_rate(),
+            low_rate_gain: self.division.compute_low_rate_gain(rate),
+            lease_rate: rate.min(server_limit + link_rate),
+            link_count: reports.clone().map(|report| report.link_count).sum(),
+            limited_rate: reports.clone().map(|report| report.limited_rate).sum(),
+            has_request_backlog: reports.clone().any(|report| report.has_request_backlog),
+            ..self.budget
+        };
+    }
+
+    fn update_estimates(&mut self, total_bytes: f64, mut samples: Vec<DelaySample>, now: Instant) {
         let elapsed = (now - mem::replace(&mut self.updated_at, now)).min(3 * REPORT_INTERVAL);
-        let mut samples = self.samples.concat();
         let reported_samples = samples.clone();
-        self.unrefuted_delay = remove_unshared_delay(&mut samples);
+        self.budget.unrefuted_delay = remove_unshared_delay(&mut samples);
         let mut delay = self.agreement.find_delay(&mut samples, now);
         let limit = self.estimator.get_limit();
         let min_rate = LARGE_LINK_FRACTION * self.estimator.get_arrival_rate();
@@ -181,8 +257,8 @@ impl State {
         if let Some(link_delay) = compute_link_delay(&samples, min_delay, max_delay) {
             delay = Some(link_delay.max(delay.unwrap_or(0.0)));
         }
-        self.estimator.source_count = self.claims.iter().map(|(claims, _)| claims.len()).sum();
-        self.estimator.update_limit(self.total_bytes, delay, now);
+        self.estimator.source_count = self.division.get_source_count();
+        self.estimator.update_limit(total_bytes, delay, now);
         self.estimator.record_link_delay(longest_delay);
         let limit = self.estimator.get_limit();
         if !self.estimator.has_queue() {
@@ -197,7 +273,7 @@ impl State {
             self.estimator.get_arrival_rate(),
             elapsed.as_secs_f64(),
         );
-        self.shared_delay = delay.filter(|_| limit >= self.get_limit()).unwrap_or(0.0);
+        self.budget.shared_delay = delay.filter(|_| limit >= self.get_limit()).unwrap_or(0.0);
     }
 
     fn get_limit(&self) -> f64 {
@@ -206,28 +282,26 @@ impl State {
             .max(PROVEN_FRACTION * self.proven_rate)
             .max(self.dispute.get_min_limit())
     }
-
-    fn compute_low_rate(&self) -> f64 {
-        self.claims.iter().map(|(_, low_rate)| low_rate).sum()
-    }
-
-    fn compute_budget(&self) -> Budget {
-        let (rate, arrival_rate) = (self.get_limit(), self.estimator.get_arrival_rate());
-        Budget {
-            rate,
-            is_measured: self.estimator.is_measured(),
-            arrival_rate,
-            shared_delay: self.shared_delay,
-            unrefuted_delay: self.unrefuted_delay,
-            low_rate_gain: (MAX_LOW_RATE_FRACTION * rate / self.compute_low_rate()).min(1.0),
-        }
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::ingress::unshared_delay::HistoryMeter;
+
+    fn report_input(
+        downlink: &Downlink,
+        wire_bytes: f64,
+        link_samples: Vec<DelaySample>,
+        now: Instant,
+    ) {
+        downlink.record_input(wire_bytes);
+        let report = Report {
+            link_samples,
+            ..Report::default()
+        };
+        downlink.submit_report(0, report, now);
+    }
 
     /// Two links of 1.25 MB/s report up to 18 ms of false delay. A third source without delay starts
     /// later, and offers 3 MB/s.
@@ -252,7 +326,7 @@ mod tests {
             let mut samples = vec![create_sample(0, delay, liar_rate, true); 2];
             samples.extend(has_third.then(|| create_sample(1, 0.0, third_rate, is_third_a_link)));
             let wire_bytes = (2.0 * liar_rate + third_rate) * REPORT_INTERVAL.as_secs_f64();
-            downlink.report_input(0, wire_bytes, samples, now);
+            report_input(&downlink, wire_bytes, samples, now);
         }
         assert!(
             third_rate > 2.9e6,
@@ -284,8 +358,8 @@ mod tests {
                     rate: 1e6,
                     history: None,
                 });
-                downlink.report_input(
-                    0,
+                report_input(
+                    &downlink,
                     70e3,
                     samples.collect(),
                     started_at + index * REPORT_INTERVAL,
@@ -293,22 +367,5 @@ mod tests {
             }
             assert_eq!(downlink.get_budget().is_measured, is_measured);
         }
-    }
-
-    #[test]
-    fn shares_and_low_rates_fit_the_limit_after_a_surge() {
-        let downlink = Downlink::new(1, Instant::now());
-        let claim = Claim {
-            bulk_rate: 1e6,
-            peak_bulk_rate: 1e6,
-            flow_count: 1.0,
-            weight: 1.0,
-            is_starting: false,
-            link: None,
-        };
-        let low_rate = 2.0 * INITIAL_RATE;
-        let (shares, _) = downlink.claim_shares(0, vec![claim], low_rate);
-        let budget = downlink.get_budget();
-        assert!(shares[0] + budget.low_rate_gain * low_rate < 1.01 * budget.rate);
     }
 }

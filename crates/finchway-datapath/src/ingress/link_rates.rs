@@ -13,6 +13,7 @@ use super::{
     meter::{SourceMeter, Transfer},
     receive_buffer::FIRST_WINDOW_BYTES,
     share_trial::ShareTrial,
+    shares::LinkShares,
     source_limit::SourceLimit,
     unshared_delay::HistoryMeter,
 };
@@ -46,7 +47,7 @@ pub(crate) struct Announcement {
 /// Methods ignore a `socket` that has not been added.
 pub(super) struct LinkRates {
     links: Vec<Option<Box<LinkInput>>>,
-    link_count: usize,
+    pub link_count: usize,
     /// The sockets of the links that have a recent delay sample, and of those that have bulk flows.
     sampled_sockets: Vec<usize>,
     bulk_sockets: Vec<usize>,
@@ -54,8 +55,12 @@ pub(super) struct LinkRates {
     announcement_writes: TokenBucket,
     /// The input of the links that have reached a limit of their own.
     pub limited_rate: f64,
-    /// What all links may send together, whatever the downlink carries.
-    max_rate: f64,
+}
+
+/// The sum of the changes of rates that have not been announced, and its bound.
+struct RateError {
+    total: f64,
+    max_total: f64,
 }
 
 struct LinkInput {
@@ -82,13 +87,7 @@ impl LinkRates {
             announcements: Vec::new(),
             announcement_writes: TokenBucket::new(0.0, f64::INFINITY, now),
             limited_rate: 0.0,
-            max_rate: f64::INFINITY,
         }
-    }
-
-    /// Takes the `rate` of input whose ACKs and credit fit the uplink.
-    pub fn set_max_rate(&mut self, rate: f64) {
-        self.max_rate = rate;
     }
 
     pub fn add_link(&mut self, socket: usize, now: Instant) {
@@ -196,7 +195,8 @@ impl LinkRates {
         samples
     }
 
-    pub fn collect_claims(&mut self, now: Instant) -> Vec<Claim> {
+    /// Returns the claims with the socket indexes of their links.
+    pub fn collect_claims(&mut self, now: Instant) -> Vec<(usize, Claim)> {
         let mut claims = Vec::new();
         self.bulk_sockets.retain(|&socket| {
             let link = get_link(&mut self.links, socket);
@@ -207,32 +207,38 @@ impl LinkRates {
                 }),
                 ..claim
             });
-            claims.extend(claim);
+            claims.extend(claim.map(|claim| (socket, claim)));
             link.has_bulk = claim.is_some();
             link.has_bulk
         });
         claims
     }
 
-    /// Takes the `shares` of the claims that [`Self::collect_claims`] has just returned.
-    pub fn assign_shares(&mut self, shares: &[f64], budget: &Budget, now: Instant) {
-        let mut total_error = 0.0;
-        let write_rate = (budget.rate / BYTES_PER_WRITE).min(MAX_WRITES_PER_SECOND);
-        self.announcement_writes
-            .set_rate(write_rate, write_rate / 2.0, now);
-        let total_share: f64 = shares.iter().take(self.bulk_sockets.len()).sum();
-        for (&socket, share) in self.bulk_sockets.iter().zip(shares) {
-            let link = get_link(&mut self.links, socket);
+    pub fn assign_shares(&mut self, result: &LinkShares, budget: &Budget, now: Instant) {
+        // The bounds on errors and on writes are the node's, so this worker has a part of each.
+        let fraction = result.shares.len() as f64 / result.total_count.max(1) as f64;
+        let mut error = RateError {
+            total: 0.0,
+            max_total: fraction * MAX_TOTAL_ERROR * budget.rate,
+        };
+        let write_rate = fraction * (budget.rate / BYTES_PER_WRITE).min(MAX_WRITES_PER_SECOND);
+        if fraction > 0.0 {
+            (self.announcement_writes).set_rate(write_rate, (write_rate / 2.0).max(1.0), now);
+        }
+        for &(socket, share) in &result.shares {
+            // Another worker may have run the division, from this one's earlier claims.
+            let Some(link) = find_link(&mut self.links, socket).filter(|link| link.has_bulk) else {
+                continue;
+            };
             // The peer counts its low-rate writes too, so that bulk yields to their bursts.
             let rate = if budget.is_measured {
                 share + budget.low_rate_gain * link.meter.compute_low_rate(now)
             } else {
                 UNLIMITED_RATE
             };
-            let rate =
-                (rate.min(link.limit.get_limit())).min(self.max_rate * (share / total_share));
-            let Some(mut announcement) = link.change_rate(socket, rate, budget, &mut total_error)
-            else {
+            let rate = (rate.min(link.limit.get_limit()))
+                .min(budget.max_link_rate * (share / result.total_rate));
+            let Some(mut announcement) = link.change_rate(socket, rate, budget, &mut error) else {
                 continue;
             };
             announcement.is_urgent = announcement.is_urgent
@@ -248,7 +254,7 @@ impl LinkRates {
     /// Gives a link without bulk flows a rate that does not depend on other links' load. Its peer
     /// paces the first cells of new circuits too, so the rate stays ahead of the link's own input.
     pub fn assign_idle_rate(&mut self, socket: usize, budget: &Budget, now: Instant) {
-        let fraction = IDLE_FRACTION / (self.link_count as f64).sqrt();
+        let fraction = IDLE_FRACTION / (budget.link_count.max(self.link_count) as f64).sqrt();
         let Some(link) = find_link(&mut self.links, socket).filter(|link| !link.has_bulk) else {
             return;
         };
@@ -257,10 +263,14 @@ impl LinkRates {
         } else {
             UNLIMITED_RATE
         };
-        let rate = rate.min(link.limit.get_limit().min(self.max_rate) / 2.0);
+        let rate = rate.min(link.limit.get_limit().min(budget.max_link_rate) / 2.0);
         if !(0.5..2.0).contains(&(link.announced_rate / rate)) {
+            let mut error = RateError {
+                total: 0.0,
+                max_total: MAX_TOTAL_ERROR * budget.rate,
+            };
             let announcement =
-                link.change_rate(socket, rate.log2().round().exp2(), budget, &mut 0.0);
+                link.change_rate(socket, rate.log2().round().exp2(), budget, &mut error);
             self.announcements.extend(announcement);
         }
     }
@@ -277,14 +287,14 @@ impl LinkInput {
         socket: usize,
         rate: f64,
         budget: &Budget,
-        total_error: &mut f64,
+        error: &mut RateError,
     ) -> Option<Announcement> {
         // Small errors of many links add up.
         let change = rate - self.announced_rate;
-        if (*total_error + change).abs() < (MAX_TOTAL_ERROR * budget.rate).max(total_error.abs())
+        if (error.total + change).abs() < error.max_total.max(error.total.abs())
             && change.abs() < 0.25 * self.announced_rate
         {
-            *total_error += change;
+            error.total += change;
             return None;
         }
         self.announced_rate = rate;
@@ -325,7 +335,20 @@ mod tests {
         shared_delay: 0.0,
         low_rate_gain: 1.0,
         unrefuted_delay: 0.0,
+        lease_rate: 1e6,
+        max_link_rate: f64::INFINITY,
+        link_count: LINK_COUNT,
+        limited_rate: 0.0,
+        has_request_backlog: false,
     };
+
+    fn create_shares(shares: &[f64]) -> LinkShares {
+        LinkShares {
+            shares: shares.iter().copied().enumerate().collect(),
+            total_rate: shares.iter().sum(),
+            total_count: shares.len(),
+        }
+    }
 
     fn create_links(now: Instant) -> LinkRates {
         let mut links = LinkRates::new(now);
@@ -341,13 +364,13 @@ mod tests {
             links.record_bulk(socket, None, 2200.0, Demand::MAX, now);
         }
         let urgent_counts = [40e3, 38e3, 30e3, 40e3].map(|share| {
-            links.assign_shares(&[share; LINK_COUNT], &BUDGET, now);
+            links.assign_shares(&create_shares(&[share; LINK_COUNT]), &BUDGET, now);
             std::iter::from_fn(|| links.pop_announcement())
                 .filter(|announcement| announcement.is_urgent)
                 .count()
         });
         assert_eq!(urgent_counts, [LINK_COUNT, 0, LINK_COUNT, LINK_COUNT]);
-        links.assign_shares(&[30e3; LINK_COUNT], &BUDGET, now);
+        links.assign_shares(&create_shares(&[30e3; LINK_COUNT]), &BUDGET, now);
         assert!(
             links
                 .pop_announcement()
@@ -359,20 +382,26 @@ mod tests {
     fn the_acks_of_all_links_fit_the_uplinks_ceiling() {
         let now = Instant::now();
         let mut links = create_links(now);
-        links.set_max_rate(finchway_scheduler::InputLimit::new(now).get_limit(Some(32_000)));
         (0..2).for_each(|socket| _ = links.record_bulk(socket, None, 2200.0, Demand::MAX, now));
         let budget = Budget {
             is_measured: false,
+            max_link_rate: finchway_scheduler::InputLimit::new(now).get_limit(Some(32_000)),
             ..BUDGET
         };
-        links.assign_shares(&[750e3, 250e3], &budget, now);
+        // Another worker has links with as much.
+        let shares = LinkShares {
+            total_rate: 2e6,
+            total_count: 4,
+            ..create_shares(&[750e3, 250e3])
+        };
+        links.assign_shares(&shares, &budget, now);
         let rates = std::iter::from_fn(|| match links.pop_announcement()?.frame {
             Frame::Rate {
                 bytes_per_second, ..
             } => Some(bytes_per_second),
             _ => None,
         });
-        assert_eq!(Vec::from_iter(rates), [24_000, 72_000]);
+        assert_eq!(Vec::from_iter(rates), [12_000, 36_000]);
     }
 
     #[test]

@@ -6,31 +6,32 @@ use std::{
     cmp::Reverse,
     collections::BinaryHeap,
     io, mem,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use finchway_protocol::frame::Demand;
 use finchway_scheduler::{
-    SchedulerKind, TcpSample,
-    priority::{Backlog, FlowClass, Scheduler, Source},
+    SchedulerKind, TcpSample, Urgency,
+    priority::{Backlog, FlowClass, Scheduler, Shard, Source},
 };
+use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use super::{
     SEGMENT_PAYLOAD_BYTES,
     budget::{Lessee, WindowBudget},
     cpu_shortage::CpuShortage,
-    downlink::{Budget, DelaySample},
-    estimator::INITIAL_RATE,
+    downlink::{Budget, Downlink},
     flow::{FlowState, NEAR_ROUND_TRIP, ServerFlow},
-    meter::{ServerDelayMeter, SourceMeter},
     receive_buffer::{FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, ReceiveBuffer},
     refill_timer::MIN_ROUTE_CHANGE,
     request_queue::RequestQueue,
+    server_source::ServerSource,
     stream_input::{STARVED_BYTES, StreamInput},
     to_wire_bytes,
 };
-use crate::{SocketIo, SocketOption, table::StreamKey};
+use crate::{SocketIo, SocketOption, table::StreamKey, timer::TIMER_RESOLUTION};
 
 /// The scheduler's only socket: all streams wait for the same downlink.
 const DOWNLINK: usize = 0;
@@ -67,39 +68,51 @@ pub(crate) struct ServerWindows {
     pub(super) budget: WindowBudget,
     /// Orders the streams that need a turn as the write path orders flows.
     turns: Scheduler<StreamKey>,
+    /// Merges that order with those of the other workers.
+    shard: Shard,
+    /// The part of the budget's rate that is due to this worker's waiting streams.
+    shard_rate: u64,
+    /// No turn starts before this time, because another worker's streams come first.
+    yields_until: Instant,
     requests: RequestQueue,
+    /// Requests wait at any worker, as of the latest [`Self::set_rate`].
+    has_request_backlog: bool,
     /// When streams may have something due in [`Self::poll_read`].
     timers: BinaryHeap<Reverse<(Instant, StreamKey)>>,
     rng: SmallRng,
-    meter: SourceMeter,
-    delay: ServerDelayMeter,
+    pub(super) source: Arc<Mutex<ServerSource>>,
     pub(super) cpu_shortage: CpuShortage,
     min_quantum: usize,
 }
 
 impl ServerWindows {
-    pub(super) fn new(now: Instant) -> Self {
+    pub(super) fn new(downlink: &Downlink, shard: Shard, now: Instant) -> Self {
         Self {
-            budget: WindowBudget::new(INITIAL_RATE, now),
+            budget: WindowBudget::new(downlink.server_bucket.clone()),
             turns: Scheduler::new(SchedulerKind::Paced, now),
+            shard,
+            shard_rate: 0,
+            yields_until: now,
             requests: RequestQueue::new(now),
+            has_request_backlog: false,
             timers: BinaryHeap::new(),
             rng: SmallRng::seed_from_u64(0),
-            meter: SourceMeter::new(now),
-            delay: ServerDelayMeter::new(now),
+            source: downlink.servers.clone(),
             cpu_shortage: CpuShortage::new(now),
             min_quantum: 0,
         }
     }
 
-    pub(super) fn get_meter(&self) -> &SourceMeter {
-        &self.meter
+    /// Returns whether requests wait at this worker.
+    pub(super) fn has_held_requests(&self, now: Instant) -> bool {
+        self.requests.has_backlog(now)
     }
 
-    /// Sets the `rate` of all the worker's input, which is its part of `downlink`.
+    /// Sets the `rate` of the node's input, of which servers take what links leave.
     pub(super) fn set_rate(&mut self, rate: f64, downlink: &Budget, now: Instant) {
-        let has_backlog = self.requests.has_backlog(now);
-        let headroom = (self.meter.compute_low_rate(now))
+        self.has_request_backlog = downlink.has_request_backlog;
+        let has_backlog = self.has_backlog(now);
+        let headroom = (self.source.lock().meter.compute_low_rate(now))
             .min(MAX_HEADROOM_RATE)
             .min(MAX_HEADROOM_FRACTION * rate);
         let rate = rate - f64::from(downlink.is_measured && !has_backlog) * headroom;
@@ -163,7 +176,7 @@ impl ServerWindows {
         let is_awaited = matches!(flow.state, FlowState::AwaitingResponse { .. });
         let has_ended = flow.has_message_ended(buffer);
         // Among many first answers, a large one would delay the first bytes of the others.
-        let is_in_surge = is_awaited && self.requests.has_backlog(now);
+        let is_in_surge = is_awaited && self.has_backlog(now);
         let is_bulk = buffer.is_full()
             || (is_in_surge && !has_ended && flow.answer_bytes > SMALL_ANSWER_BYTES);
         let source = if is_bulk { BACKLOGGED } else { Source::Local };
@@ -187,23 +200,40 @@ impl ServerWindows {
         }
         let demand = self.turns.get_demand(flow.id, now);
         let wire_bytes = to_wire_bytes(byte_count);
-        self.meter.record_input(wire_bytes, now);
+        let source = &mut *self.source.lock();
+        source.record_input(wire_bytes, now);
         if demand != Demand::Low {
-            (self.meter).record_bulk(&mut flow.transfer, wire_bytes, demand, now);
+            (source.meter).record_bulk(&mut flow.transfer, wire_bytes, demand, now);
         }
         demand
     }
 
     /// Returns the next stream that may have a turn. [`Self::grant_turn`] must follow.
     pub fn select_turn(&mut self, now: Instant) -> Option<StreamKey> {
-        let rate = self.budget.get_rate() as u64;
-        self.turns.promote_overdue_flows(rate, now);
+        let flow_count = self.turns.get_ready_flow_count();
+        self.shard_rate = (self.shard).share_rate(self.budget.get_rate() as u64, flow_count);
+        self.turns.promote_overdue_flows(self.shard_rate, now);
         let urgency = self.turns.select_socket().map(|(_, urgency)| urgency);
-        if urgency.is_none() || self.compute_turn_time(now) > now {
+        let mut is_ready = urgency.is_some() && self.compute_turn_time(now) <= now;
+        if urgency == Some(Urgency::Bulk) {
+            // Turns are much larger than the scheduler's quantum, so a worker may lead by one of them.
+            let max_lead_bytes = self.budget.get_burst_bytes();
+            let served_bytes = self.turns.get_served_bytes();
+            if !(self.shard).request_turn(served_bytes, max_lead_bytes, is_ready) && is_ready {
+                (is_ready, self.yields_until) = (false, now + TIMER_RESOLUTION);
+            }
+        } else {
+            self.shard.stop_waiting();
+        }
+        if !is_ready {
             self.budget.set_waiting_turns(urgency.is_some(), now);
             return None;
         }
-        Some(self.turns.select_flow(DOWNLINK, urgency?, rate)?.0)
+        Some(
+            self.turns
+                .select_flow(DOWNLINK, urgency?, self.shard_rate)?
+                .0,
+        )
     }
 
     /// Sizes the stream's turn, which [`Self::poll_read`] must then start.
@@ -211,12 +241,12 @@ impl ServerWindows {
         let flow = input.flow.as_mut().expect("the stream has a flow");
         let wait = self.turns.get_wait(flow.id, now);
         let is_short = self.turns.get_weight(flow.id) >= MIN_SHORT_WEIGHT;
-        let quantum = if self.requests.has_backlog(now) {
+        let quantum = if self.has_backlog(now) {
             0
         } else if is_short && wait < LATE_TURN_WAIT / 4 {
             usize::MAX
         } else {
-            self.turns.compute_quantum(self.budget.get_rate() as u64)
+            self.turns.compute_quantum(self.shard_rate)
         };
         let quantum = quantum.max(self.min_quantum);
         let (buffer, budget) = (&input.buffer, &self.budget);
@@ -294,7 +324,8 @@ impl ServerWindows {
 
     pub(super) fn get_next_timeout(&self, now: Instant) -> Option<Instant> {
         let timeouts = [
-            (self.turns.get_ready_flow_count() > 0).then(|| self.compute_turn_time(now)),
+            (self.turns.get_ready_flow_count() > 0)
+                .then(|| self.compute_turn_time(now).max(self.yields_until)),
             self.compute_request_time(now),
             self.turns.get_next_timeout(),
             self.timers.peek().map(|&Reverse((time, _))| time),
@@ -302,10 +333,9 @@ impl ServerWindows {
         timeouts.into_iter().flatten().min()
     }
 
-    pub(super) fn compute_sample(&mut self, now: Instant) -> Option<DelaySample> {
-        let mut sample = (self.delay).compute_sample(self.meter.get_rate(now), now)?;
-        sample.delay = (sample.delay - self.cpu_shortage.compute_own_delay(now)).max(0.0);
-        Some(sample)
+    /// Returns whether requests wait at any worker.
+    fn has_backlog(&self, now: Instant) -> bool {
+        self.has_request_backlog || self.has_held_requests(now)
     }
 
     fn compute_turn_time(&self, now: Instant) -> Instant {
@@ -410,22 +440,23 @@ impl ServerWindows {
         if let (FlowState::AwaitingResponse { released_at, .. }, 0) =
             (flow.state, flow.answer_bytes)
         {
-            (self.delay).record_answer((now - released_at).saturating_sub(min_rtt), now);
+            (self.source.lock().delay)
+                .record_answer((now - released_at).saturating_sub(min_rtt), now);
         }
         if let Some(sample) = flow.flights.take_sample(byte_count, now) {
             let is_bulk = self.turns.is_bulk(flow.id, now);
             let delay = sample.saturating_sub(flow.flights.get_round_trip(min_rtt));
             if is_bulk && delay > MIN_ROUTE_CHANGE {
                 // Windows that never close can hold a queue that nothing else confirms to a link.
-                self.delay.record_answer(delay, now);
+                self.source.lock().delay.record_answer(delay, now);
             }
-            let may_grow = is_bulk && self.meter.get_rate(now) < FULL_FRACTION * rate;
+            let may_grow = is_bulk && self.source.lock().meter.get_rate(now) < FULL_FRACTION * rate;
             flow.flights.record_sample(sample, min_rtt, may_grow, now);
         }
         let unread_bytes = buffer.get_unread_bytes();
         if let Some(delay) = flow.refills.take_sample(unread_bytes, now) {
             let delay = delay.as_secs_f64() - to_wire_bytes(unread_bytes) / rate;
-            self.delay.record_refill(delay, now);
+            self.source.lock().delay.record_refill(delay, now);
         }
     }
 }

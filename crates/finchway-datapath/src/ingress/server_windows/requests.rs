@@ -176,7 +176,7 @@ impl ServerWindows {
         socket: &dyn SocketIo,
         now: Instant,
     ) {
-        let window_bytes = if flow.is_near() && !self.requests.has_backlog(now) {
+        let window_bytes = if flow.is_near() && !self.has_backlog(now) {
             NEAR_WINDOW_BYTES.min(flow.memory_limit_bytes)
         } else {
             FIRST_WINDOW_BYTES

@@ -105,13 +105,14 @@ pub struct Exit {
 impl Exit {
     pub fn new() -> Self {
         let now = Instant::now();
+        let downlink = Downlink::new(1, now);
         let mut exit = Self {
             downlink: Budget {
                 is_measured: true,
-                ..Downlink::new(1, now).get_budget()
+                ..downlink.get_budget()
             },
             rate: RATE,
-            servers: ServerWindows::new(now),
+            servers: ServerWindows::new(&downlink, downlink.take_turn_shard(), now),
             streams: Table::new(),
             circuit_rate: ENDLESS,
             has_privilege: false,
@@ -133,6 +134,17 @@ impl Exit {
     pub fn set_rate(&mut self, rate: f64, downlink_rate: f64) {
         (self.rate, self.downlink.arrival_rate, self.downlink.rate) = (rate, rate, downlink_rate);
         self.servers.set_rate(rate, &self.downlink, self.now);
+    }
+
+    /// Returns the servers' delay in seconds.
+    pub fn compute_delay(&self) -> Option<f64> {
+        let host_delay = self.servers.cpu_shortage.compute_own_delay(self.now);
+        let sample = self
+            .servers
+            .source
+            .lock()
+            .compute_sample(host_delay, self.now);
+        Some(sample?.delay)
     }
 
     /// Sends a request on a new stream.

@@ -40,7 +40,7 @@ fn a_worker_that_is_short_of_cpu_takes_its_lateness_for_no_queue() {
         let mut exit = create_late_exit(late_timer_count);
         exit.now += Duration::from_millis(40);
         exit.run_iteration();
-        exit.servers.compute_sample(exit.now).unwrap().delay > 0.0
+        exit.compute_delay().unwrap() > 0.0
     });
     assert_eq!(has_delays, [true, false]);
 }
@@ -252,7 +252,7 @@ fn a_window_that_never_closes_reports_its_delay() {
     exit.run_for(300);
     assert!((0..300).any(|_| {
         exit.run_for(1);
-        (exit.servers.compute_sample(exit.now)).is_some_and(|sample| sample.delay > 0.025)
+        exit.compute_delay().is_some_and(|delay| delay > 0.025)
     }));
 }
 
