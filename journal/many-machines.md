@@ -152,5 +152,8 @@ One process could not carry 160 relays on 32 cores: its delay line ran late. Eig
 | Start those processes automatically, and merge their records | Not built. Each packet between them also crosses a UDP socket, and such a run has no bare path, shared line, Tor or `records.json` |
 | **More threads in the one process** | Chosen |
 
-The eight processes differed in two ways that matter. They had 32 threads for packets and 32 for load, where one process was capped at four of each, and their daemons ran under `nice -n 10`.
+The eight processes differed in two ways that we expect to matter. They had 32 threads for packets and 32 for load, where one process was capped at four of each, and their daemons ran under `nice -n 10`.
 A run now takes one thread of each kind for 16 hosts, from four up to half the cores, and lowers the daemons' priority from 80 hosts on.
+
+That change was made on a shared host, where it could not be timed. Our one attempt, 64 relays with a debug build on four contended cores, had not finished its cold start after three minutes.
+There, the harness's polling for readiness took 0.4 cores, as much as the delay line.
