@@ -14,7 +14,7 @@ use std::{
 use finchway_directory::{DirectoryError, DirectoryHandle, Subscriber};
 use finchway_protocol::identity::{Identity, IdentityKey};
 use finchway_storage::{DataDirectory, StorageError};
-use finchway_transport::{DataPath, tls::Connector};
+use finchway_transport::{DataPath, source_address::NetworkMonitor, tls::Connector};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::{sync::broadcast, time::timeout};
@@ -92,6 +92,7 @@ impl ClientCore {
                 settings.paths.excluded_relays.clone(),
             )?,
             connector: Connector::new(None),
+            network_monitor: NetworkMonitor::start(),
         };
         Self::start_driver(settings, services, pool, Some(data_directory))
     }

@@ -1,7 +1,7 @@
 //! What the clients of one process can share. Guards, links and circuits are never shared.
 
 use finchway_directory::Subscriber;
-use finchway_transport::{DataPath, tls::Connector};
+use finchway_transport::{DataPath, source_address::NetworkMonitor, tls::Connector};
 
 use crate::error::StreamError;
 
@@ -10,6 +10,7 @@ pub struct ClientServices {
     pub(crate) data_path: DataPath,
     pub(crate) subscriber: Subscriber,
     pub(crate) connector: Connector,
+    pub(crate) network_monitor: NetworkMonitor,
 }
 
 impl ClientServices {

@@ -63,6 +63,13 @@ pub struct GuardTask {
     pub start_time: Instant,
 }
 
+struct Connection {
+    link: Link,
+    tls_duration: Duration,
+    local_address: SocketAddr,
+    peer_address: SocketAddr,
+}
+
 impl LinkReceiver {
     /// Returns `None` if the guard is down or full.
     pub async fn wait_for_link(mut self) -> Option<Link> {
@@ -89,15 +96,27 @@ impl GuardTask {
             stall_timeout = stall_timeout.min(4 * tls_duration + RECONNECT_MARGIN);
             start_time = Some(time + MIN_RECONNECT_INTERVAL);
         }
+        let mut routes = (self.services.network_monitor).monitor_routes(&self.guard.addresses);
         let connect = async {
             if let Some(start_time) = start_time {
                 sleep_until(start_time).await;
             }
-            self.connect_link().await
+            loop {
+                // A handshake from the previous source would only time out.
+                tokio::select! {
+                    result = self.connect_link() => break result,
+                    () = routes.wait_for_new_source() => {}
+                }
+            }
         };
         let report_stall = || self.report_down(&io::ErrorKind::TimedOut.into());
         match detect_stall(stall_timeout, Box::pin(connect), report_stall).await {
-            Ok((link, tls_duration)) => {
+            Ok(Connection {
+                link,
+                tls_duration,
+                local_address,
+                peer_address,
+            }) => {
                 let status = LinkStatus::Established {
                     link: link.clone(),
                     time: Instant::now(),
@@ -109,6 +128,13 @@ impl GuardTask {
                         self.start_time.elapsed()
                     );
                 }
+                tokio::select! {
+                    _ = link.wait_closed() => {}
+                    () = routes.wait_until_obsolete(local_address, peer_address) => {
+                        tracing::info!("this host's address has changed; reconnecting to a guard");
+                        link.close();
+                    }
+                }
                 let is_failure = link.wait_closed().await != TeardownReason::Finished;
                 self.send_event(GuardEvent::Closed { is_failure });
             }
@@ -118,8 +144,7 @@ impl GuardTask {
         }
     }
 
-    /// Also returns the duration of the TLS handshake.
-    async fn connect_link(&self) -> Result<(Link, Duration), RefusalReason> {
+    async fn connect_link(&self) -> Result<Connection, RefusalReason> {
         let ClientServices {
             connector,
             data_path,
@@ -132,7 +157,12 @@ impl GuardTask {
                 let (identity, addresses) = (self.guard.identity, &self.guard.addresses);
                 let race = race_handshakes(connector, socket, identity, addresses);
                 let (stream, tls_duration) = timeout(HANDSHAKE_TIMEOUT, race).await??;
-                io::Result::Ok((data_path.add_link(stream, None).await?, tls_duration))
+                io::Result::Ok(Connection {
+                    local_address: stream.get_socket().local_addr()?,
+                    peer_address: stream.get_socket().peer_addr()?,
+                    link: data_path.add_link(stream, None).await?,
+                    tls_duration,
+                })
             };
             let error = match handshake.await {
                 Ok(connection) => return Ok(connection),
