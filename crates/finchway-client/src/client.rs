@@ -1,6 +1,7 @@
 //! A client's start, settings, state and shutdown. The submodules open its streams.
 
 mod data_stream;
+mod hidden_services;
 mod lookup;
 mod opening;
 mod socket_stream;
@@ -27,6 +28,7 @@ use crate::{
     driver::Driver,
     event::ClientEvent,
     guard_file::load_guards,
+    hidden::HiddenNode,
     policy::GuardSample,
     pool::Pool,
     routing::Routing,
@@ -61,7 +63,8 @@ pub struct ClientCore(Arc<State>);
 struct State {
     identity: Identity,
     services: ClientServices,
-    driver: Driver,
+    driver: Arc<Driver>,
+    hidden: Arc<HiddenNode>,
     tasks: TaskGroup,
     /// Locked while a stream is created, so that each one either precedes a reload or a shutdown,
     /// or sees it.
@@ -151,6 +154,7 @@ impl ClientCore {
             problem: pool
                 .get_blocking_error()
                 .map(|error| services.describe_error(error)),
+            services: self.0.hidden.list_service_statuses(),
             latest_error: self
                 .0
                 .latest_error
@@ -179,6 +183,7 @@ impl ClientCore {
         routing.keep_removed_endpoints(current_routing);
         if *current_routing != routing {
             driver.reload_paths(routing.get_paths().clone());
+            self.0.hidden.reload(routing.get_paths().clone());
             for (previous, current) in current_routing.list_address_changes(&routing) {
                 driver.replace_endpoint(previous, current);
             }
@@ -191,6 +196,7 @@ impl ClientCore {
     /// have confirmed that. Each [`SocketStream`] must be polled meanwhile.
     pub async fn shut_down(&self) {
         self.0.requests.lock().is_shutting_down = true;
+        self.0.hidden.stop_services().await;
         let resets = self.0.services.data_path.reset_streams();
         if timeout(SHUTDOWN_TIMEOUT, resets).await.is_err() {
             tracing::warn!(
@@ -210,14 +216,32 @@ impl ClientCore {
             None => IdentityKey::generate(),
         };
         let tasks = TaskGroup::default();
+        let (identity, routing) = (identity_key.get_identity(), Routing::new(settings)?);
+        let driver = Driver::start(
+            pool,
+            services.clone(),
+            identity_key,
+            data_directory.clone(),
+            &tasks,
+        );
+        let driver = Arc::new(driver);
+        let paths = settings.paths.clone();
+        let hidden = HiddenNode::new(
+            services.clone(),
+            driver.clone(),
+            tasks.clone(),
+            paths,
+            data_directory,
+        );
         Ok(Self(Arc::new(State {
-            identity: identity_key.get_identity(),
+            identity,
+            hidden: hidden.inspect_err(|_| tasks.cancel_tasks())?,
             latest_error: Mutex::default(),
             requests: Mutex::new(RequestRules {
-                routing: Routing::new(settings)?,
+                routing,
                 is_shutting_down: false,
             }),
-            driver: Driver::start(pool, services.clone(), identity_key, data_directory, &tasks),
+            driver,
             services,
             tasks,
         })))

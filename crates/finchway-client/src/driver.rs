@@ -9,4 +9,8 @@ mod outage;
 mod request_window;
 mod stream;
 
-pub use self::{executor::Driver, stream::StreamTask};
+pub use self::{
+    executor::Driver,
+    message::{Message, MessageSender, StreamCommand},
+    stream::StreamTask,
+};

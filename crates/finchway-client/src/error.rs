@@ -11,6 +11,9 @@ fn describe_candidates(role: HopRole) -> &'static str {
         HopRole::Middle | HopRole::Detour => "every usable middle",
         HopRole::Exit => "every usable exit",
         HopRole::Endpoint => "the endpoint",
+        HopRole::ThirdHop => "every usable third hop",
+        HopRole::Gateway => "every gateway of the service",
+        HopRole::GatewayOrStore => "every store of the service's descriptor",
     }
 }
 
@@ -68,6 +71,27 @@ pub enum StreamError {
     EndpointNotFound,
     #[error("the endpoint's authorized_clients does not list this client")]
     NotAuthorized,
+    #[error("host not found: the hidden service's name has a typing error")]
+    InvalidServiceName,
+    #[error("host not found: no hidden service with that name is published")]
+    ServiceNotFound,
+    #[error(
+        "the hidden service is private, and this client has no key that it lists, or the request \
+         needs a SOCKS5 password that ends in +private"
+    )]
+    ServiceNotAuthorized,
+    #[error("the hidden service is not running")]
+    ServiceStopped,
+    #[error("the hidden service has restarted, or has moved to another host")]
+    ServiceRestarted,
+    #[error("the hidden service has no room for another stream")]
+    ServiceFull,
+    #[error("too few of the network's relays support hidden services")]
+    ServicesUnsupported,
+    #[error("the authorities have not yet determined today's stores for hidden services")]
+    NoStores,
+    #[error("the directory lists too few allowed middles for the route of a hidden service")]
+    NoServicePath,
     #[error("host not found")]
     HostNotFound,
     #[error("host unreachable")]
@@ -107,6 +131,14 @@ impl StreamError {
             ResetReason::MemoryLimit => Self::MemoryLimit,
             ResetReason::UnknownToken | ResetReason::ResumeTimeout => Self::Expired,
             ResetReason::Quota => Self::ExitQuota,
+        }
+    }
+
+    pub fn from_service_reset(reason: ResetReason) -> Self {
+        match reason {
+            ResetReason::NotPermitted => Self::ServiceNotAuthorized,
+            ResetReason::Overloaded | ResetReason::Busy => Self::ServiceFull,
+            reason => Self::from_reset(reason, true),
         }
     }
 

@@ -58,16 +58,21 @@ fn classify_error(error: StreamError) -> FailureKind {
     use StreamError as Error;
 
     match error {
-        Error::ExitPolicy | Error::NotAuthorized => FailureKind::NotPermitted,
+        Error::ExitPolicy | Error::NotAuthorized | Error::ServiceNotAuthorized => {
+            FailureKind::NotPermitted
+        }
         Error::HostNotFound
         | Error::HostUnreachable
         | Error::ResolverFailed
         | Error::EgressFailed
         | Error::UnknownEndpoint
+        | Error::InvalidServiceName
+        | Error::ServiceNotFound
+        | Error::ServiceStopped
         | Error::EndpointNotFound
         | Error::EndpointIdentity
         | Error::Unreachable {
-            role: HopRole::Endpoint,
+            role: HopRole::Endpoint | HopRole::Gateway,
         } => FailureKind::HostUnreachable,
         Error::ConnectionRefused | Error::ConnectionReset | Error::EndpointStopped => {
             FailureKind::ConnectionRefused

@@ -26,6 +26,7 @@ mod error;
 mod event;
 mod failure;
 mod guard_file;
+mod hidden;
 mod options;
 mod policy;
 mod pool;
@@ -42,6 +43,7 @@ pub use client::{ClientCore, ClientError, DataStream, SocketHandover, SocketStre
 pub use error::StreamError;
 pub use event::ClientEvent;
 pub use failure::{FailureKind, StreamFailure};
+pub use hidden::{Service, ServiceError, ServiceOptions, ServiceStatus};
 pub use options::{IsolationToken, NameAccess, StreamOptions};
 pub use pool::StreamId;
 pub use settings::{ClientSettings, EndpointAddress, EndpointError, Isolation, PathSettings};

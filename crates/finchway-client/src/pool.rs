@@ -27,7 +27,7 @@ mod stream_deadline;
 mod stream_table;
 mod streams;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod timers;
 
 pub use self::{

@@ -153,9 +153,9 @@ impl PartialEq for FarEnd {
 pub fn get_listed_role(role: HopRole) -> Role {
     match role {
         HopRole::Guard => Role::Guard,
-        HopRole::Middle | HopRole::Detour => Role::Middle,
         HopRole::Exit => Role::Exit,
         HopRole::Endpoint => unreachable!("an endpoint is not a relay"),
+        _ => Role::Middle,
     }
 }
 

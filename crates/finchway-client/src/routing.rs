@@ -2,15 +2,23 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use finchway_directory::hidden::ServiceName;
 use finchway_protocol::message::Target;
 
 use crate::{
     destination::Destination,
+    error::StreamError,
     options::{NameAccess, StreamOptions},
     pool::IsolationKey,
     route::Hop,
     settings::{ClientSettings, EndpointError, Isolation, PathSettings, index_endpoints},
 };
+
+/// Who finds the circuits for a stream.
+pub enum Receiver {
+    Pool(Destination),
+    Service(ServiceName),
+}
 
 /// The settings that decide where circuits go.
 #[derive(PartialEq)]
@@ -71,21 +79,29 @@ impl Routing {
             .collect()
     }
 
-    /// Returns `None` if `target` names an endpoint that is not configured, or that `options` hides.
+    /// Fails if `target` names an endpoint that is not configured, or that `options` hides.
     pub fn route_request(
         &self,
         target: &Target,
         options: &StreamOptions,
-    ) -> Option<(IsolationKey, Destination)> {
+    ) -> Result<(IsolationKey, Receiver), StreamError> {
         let key = IsolationKey {
             token: options.isolation.clone(),
             destination: (self.paths.isolation == Isolation::Destination)
                 .then(|| (target.host.clone(), target.port)),
         };
+        if let Some(name) = ServiceName::parse_host(&target.host) {
+            let name = name.map_err(|_| StreamError::InvalidServiceName)?;
+            return Ok((key, Receiver::Service(name)));
+        }
         let endpoints = match options.name_access {
             NameAccess::Public => &self.public_endpoints,
             NameAccess::Private => &self.endpoints,
         };
-        Some((key, Destination::from_target(target, endpoints)?))
+        let destination = Destination::from_target(target, endpoints);
+        Ok((
+            key,
+            Receiver::Pool(destination.ok_or(StreamError::UnknownEndpoint)?),
+        ))
     }
 }

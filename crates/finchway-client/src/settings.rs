@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use finchway_directory::DirectorySettings;
+use finchway_directory::{DirectorySettings, hidden::ServiceName};
 use finchway_protocol::{handshake::OnionPublicKey, identity::Identity, message::HopAddress};
 use finchway_transport::DataPathSettings;
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,8 @@ pub enum EndpointError {
     DuplicateHostname(String),
     #[error("the address of endpoint {0:?} is an .onion name, which exists only in Tor")]
     OnionAddress(String),
+    #[error("endpoint hostname {0:?} has the form of a hidden service's name")]
+    ServiceHostname(String),
 }
 
 impl EndpointAddress {
@@ -94,6 +96,9 @@ pub(crate) fn index_endpoints<'a>(
         }
         let name = get_endpoint_name(canonicalize_host(hostname).as_ref().unwrap_or(hostname))
             .ok_or_else(|| EndpointError::InvalidHostname(hostname.clone()))?;
+        if ServiceName::parse_host(&name).is_some() {
+            return Err(EndpointError::ServiceHostname(hostname.clone()));
+        }
         let onion_key = OnionPublicKey::from_identity(&identity)
             .ok_or_else(|| EndpointError::InvalidIdentity(hostname.clone()))?;
         if hops

@@ -5,6 +5,8 @@ use finchway_protocol::{identity::Identity, message::HopAddress};
 use finchway_transport::DataPathStatus;
 use serde::{Deserialize, Serialize};
 
+use crate::hidden::ServiceStatus;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClientStatus {
     /// The value to list in an endpoint's `authorized_clients`.
@@ -15,6 +17,9 @@ pub struct ClientStatus {
     pub problem: Option<String>,
     /// The latest failure of a stream that its destination did not cause.
     pub latest_error: Option<ErrorStatus>,
+    /// The hidden services that this client publishes.
+    #[serde(default)]
+    pub services: Vec<ServiceStatus>,
     pub directory: DirectoryStatus,
     pub data_path: DataPathStatus,
 }

@@ -20,7 +20,7 @@ use crate::{
     history::ChannelName,
     memory::Permit,
     socket::Pacing,
-    stream::{io::StreamIo, state::StreamState},
+    stream::{io::StreamIo, state::StreamState, token_scope::TokenScope},
     table::{Address, ChannelKey, LinkKey},
 };
 
@@ -61,10 +61,15 @@ pub enum CircuitCommand {
     /// Adds a layer to a client's circuit.
     AddHop(Identity, HopKeys),
     /// Makes this node the far end of an unused circuit that it has built, with these keys to a client.
-    BecomeFarEnd(HopKeys),
+    BecomeFarEnd(HopKeys, TokenScope),
     /// Sends `reply` to the client of `inbound`, and from then on forwards cells between the two.
     Join {
         inbound: Address,
+        reply: HandshakeReply,
+    },
+    /// At a gateway: accepts this client's circuit with `reply`, and joins it to a service's.
+    JoinListener {
+        listener: Address,
         reply: HandshakeReply,
     },
     SendMessage(ControlMessage),
@@ -72,6 +77,8 @@ pub enum CircuitCommand {
     SetStandby(Address),
     /// Lets the circuit close once it has been without a stream for a few seconds.
     Release,
+    /// Closes the circuit unless a stream is attached to it.
+    CloseIfUnused,
     Close(TeardownReason),
 }
 
@@ -87,6 +94,8 @@ pub enum StreamCommand {
     },
     /// The readiness of a [`StreamIo`] without a socket has changed.
     Wake,
+    /// Writes a client's success reply now, instead of when the stream opens.
+    ReplyEarly,
     /// Resets the stream once its socket has taken what was received.
     Fail(ResetReason),
     /// Like `Fail`, and a client keeps the stream until its far end has confirmed the reset.
@@ -135,7 +144,8 @@ pub(crate) enum WorkerCommand {
     Join {
         key: ChannelKey,
         outbound: Option<(Address, ChannelName)>,
-        reply: HandshakeReply,
+        /// `None` at a gateway, whose listening circuit has had its last message.
+        reply: Option<HandshakeReply>,
     },
     /// At a guard, the outbound channel counts toward its client's share like the inbound one.
     AssignClient(ChannelKey, ClientShare),

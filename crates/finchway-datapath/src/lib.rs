@@ -48,5 +48,6 @@ pub use statistics::{EvictionReason, Statistics};
 pub use stream::{
     client_end::{StreamEvent, StreamUpdate},
     io::{EventSource, ReadinessSource, StreamIo, TcpStreamIo},
+    token_scope::TokenScope,
 };
 pub use table::{Address, ChannelKey, LinkKey};

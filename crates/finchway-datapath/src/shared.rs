@@ -107,9 +107,8 @@ impl Shared {
         self.streams.lock().list_open_tokens()
     }
 
-    /// Valid only at a client, which does not remember closed streams.
     pub fn has_streams(&self) -> bool {
-        !self.streams.lock().is_empty()
+        self.streams.lock().has_open_tokens()
     }
 
     pub fn get_uplink(&self) -> &Uplink {

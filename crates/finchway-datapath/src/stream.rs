@@ -9,4 +9,5 @@ pub(crate) mod far_end;
 pub(crate) mod io;
 pub(crate) mod registry;
 pub(crate) mod state;
+pub(crate) mod token_scope;
 pub(crate) mod traffic;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DirectoryError,
+    DirectoryError, Roles,
     codec::{UnknownFields, deserialize_bounded, deserialize_text},
 };
 
@@ -12,6 +12,10 @@ const MAX_CONTACT_LENGTH: usize = 200;
 const MAX_CAPABILITIES: usize = 64;
 /// Version 4 of the link and circuit protocols. `docs/directory.md` assigns the numbers.
 const LINK_CAPABILITY: u16 = 3;
+/// The relay stores hidden services' descriptors, and serves as a third hop toward gateways and stores.
+const STORE_CAPABILITY: u16 = 8;
+/// The relay joins the circuits of hidden services and their clients.
+const GATEWAY_CAPABILITY: u16 = 9;
 /// Versions 2 and 3, of the releases 0.2.0 and 0.3.0.
 const OUTDATED_LINK_CAPABILITIES: [u16; 2] = [1, 2];
 
@@ -39,9 +43,26 @@ impl RelayDetails {
         Self {
             nickname: nickname.trim().into(),
             contact: contact.trim().into(),
-            capabilities: vec![LINK_CAPABILITY],
+            capabilities: vec![LINK_CAPABILITY, STORE_CAPABILITY, GATEWAY_CAPABILITY],
             unknown_fields: UnknownFields::default(),
         }
+    }
+
+    pub fn with_gateway(mut self, is_gateway: bool) -> Self {
+        self.capabilities
+            .retain(|capability| *capability != GATEWAY_CAPABILITY);
+        self.capabilities
+            .extend(is_gateway.then_some(GATEWAY_CAPABILITY));
+        self
+    }
+
+    /// Returns whether a relay with these details and `roles` is a gateway of hidden services.
+    pub fn is_gateway(&self, roles: Roles) -> bool {
+        roles.middle && self.capabilities.contains(&GATEWAY_CAPABILITY)
+    }
+
+    pub(crate) fn is_store(&self) -> bool {
+        self.capabilities.contains(&STORE_CAPABILITY)
     }
 
     /// Returns whether this release can build circuits through the relay.

@@ -3,6 +3,7 @@
 //! - A relay runs a [`Publisher`], which sends its descriptor to every authority and serves lists.
 //! - Each [`Authority`] tests the relays and signs its own list once per epoch.
 //! - A [`Subscriber`] downloads the lists and combines them into a [`NetworkView`] by majority.
+//! - [`hidden`] has the names and descriptors of hidden services.
 //!
 //! `docs/directory.md` describes the protocol and its limits.
 
@@ -17,6 +18,7 @@ mod family;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod handle;
+pub mod hidden;
 mod list;
 mod message;
 mod position_weights;

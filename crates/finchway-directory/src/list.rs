@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     RelayRecord,
     codec::{UnknownFields, compute_encoded_size, encode_value},
+    hidden::seeds::Shares,
     signed::SignedBytes,
     time::{LIST_LIFETIME_SECONDS, MAX_CLOCK_SKEW_SECONDS, UnixTime},
 };
@@ -176,11 +177,23 @@ pub struct SignedList {
     pub header: Header,
     /// `None` for a list from a version 1 file, which this node uses but cannot pass on.
     pub signed_header: Option<SignedBytes>,
+    /// Signed after `header`. Empty in a list of release 0.3.0 or earlier.
+    pub shares: Arc<Shares>,
     pub body: Arc<Body>,
 }
 
 impl SignedList {
+    #[cfg(test)]
     pub fn new(slots: Vec<Slot>, signed_at: UnixTime, key: &IdentityKey) -> Self {
+        Self::with_shares(slots, Shares::default(), signed_at, key)
+    }
+
+    pub fn with_shares(
+        slots: Vec<Slot>,
+        shares: Shares,
+        signed_at: UnixTime,
+        key: &IdentityKey,
+    ) -> Self {
         let body = Body::new(slots);
         let header = Header {
             authority: key.get_identity(),
@@ -190,7 +203,8 @@ impl SignedList {
         };
         Self {
             header,
-            signed_header: Some(SignedBytes::new(SIGNATURE_CONTEXT, &header, key)),
+            signed_header: Some(SignedBytes::new(SIGNATURE_CONTEXT, &(header, &shares), key)),
+            shares: Arc::new(shares),
             body: Arc::new(body),
         }
     }

@@ -53,6 +53,15 @@ impl RelayRecord {
             }
     }
 
+    /// Returns whether this relay can store descriptors of hidden services, and be a third hop.
+    pub fn is_store(&self) -> bool {
+        self.details.is_store()
+    }
+
+    pub fn is_gateway(&self) -> bool {
+        self.details.is_gateway(self.roles)
+    }
+
     pub(crate) fn iter_server_addresses(&self) -> impl Iterator<Item = ServerAddress> {
         let identity = self.identity;
         self.addresses

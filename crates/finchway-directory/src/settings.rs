@@ -146,11 +146,7 @@ impl DirectorySettings {
     }
 
     pub(crate) fn get_timing(&self) -> Timing {
-        if self.testing_network {
-            Timing::TESTING
-        } else {
-            Timing::PUBLIC
-        }
+        Timing::select(self.testing_network)
     }
 }
 

@@ -29,6 +29,7 @@ pub use self::{
 use self::{network::Network, persistence::ListFile, status::Metrics};
 use crate::{
     DirectoryError, DirectorySettings, NetworkView,
+    hidden::seeds::hash_value,
     list::{MAX_RELAYS, SignedList, find_list, find_majority_time, select_majority_value},
     run_blocking,
     settings::compute_majority,
@@ -52,7 +53,7 @@ pub struct ListStore {
     lists: Mutex<Arc<[SignedList]>>,
     /// Each authority's verified list from the future that has not replaced its held one.
     future_lists: Mutex<BTreeMap<Identity, SignedList>>,
-    /// The hashes of the lists behind `view`. Every writer holds this lock throughout, so that
+    /// The hashes of the slots and shares behind `view`. Every writer holds this lock throughout, so that
     /// readers of `lists` never wait for verification.
     view_sources: Mutex<Vec<[u8; 32]>>,
     view: watch::Sender<Arc<NetworkView>>,
@@ -336,7 +337,9 @@ impl ListStore {
             future_lists.get(voter).or(valid_list)
         }));
         let sources = valid_lists.iter().chain(&newest_lists);
-        let sources: Vec<_> = sources.map(|list| list.body.hash).collect();
+        let sources: Vec<_> = sources
+            .map(|list| hash_value(&(list.body.hash, &list.shares)))
+            .collect();
         let time = find_majority_time(valid_lists.iter().copied(), majority).unwrap_or(0);
         // Guard eligibility depends on the hour.
         if sources != *view_sources

@@ -20,7 +20,10 @@ use crate::{
     AuthorityAddress, DirectoryError, DirectoryHandle, DirectorySettings, DirectoryStatus,
     NetworkView,
     store::ListStore,
-    time::{CLIENT_DOWNLOAD_PHASE, RELAY_DOWNLOAD_PHASE, UnixTime, add_jitter, get_unix_time},
+    time::{
+        CLIENT_DOWNLOAD_PHASE, HOUR_SECONDS, LIST_LIFETIME_SECONDS, RELAY_DOWNLOAD_PHASE, UnixTime,
+        add_jitter, get_unix_time,
+    },
 };
 
 /// Refresh requests raise a node's download rate by at most this factor.
@@ -47,6 +50,8 @@ struct SubscriberState {
     relay_identity: Option<Identity>,
     preferred_caches: Mutex<Vec<Identity>>,
     excluded_caches: Mutex<Vec<Identity>>,
+    /// Set while the node hosts a hidden service: how long after its lists expire it asks no authority.
+    hosting_delay_seconds: Mutex<Option<u64>>,
     /// On the wall clock, which runs during a suspend.
     last_round_time: Mutex<Option<UnixTime>>,
     overdue_round: Notify,
@@ -94,6 +99,7 @@ impl Subscriber {
             relay_identity,
             preferred_caches: Mutex::new(preferred_caches),
             excluded_caches: Mutex::new(excluded_caches),
+            hosting_delay_seconds: Mutex::default(),
             last_round_time: Mutex::default(),
             overdue_round: Notify::new(),
             refresh_request: Notify::new(),
@@ -150,6 +156,14 @@ impl Subscriber {
         *self.state.preferred_caches.lock() = guards;
     }
 
+    /// While `is_hosting`, asks no authority until a random time in the hour after the lists expire.
+    /// An authority would otherwise see the address of a service just as an attack on its guards
+    /// takes it offline.
+    pub fn set_hosting(&self, is_hosting: bool) {
+        let mut delay = self.state.hosting_delay_seconds.lock();
+        *delay = is_hosting.then(|| delay.unwrap_or_else(|| rand::random_range(0..HOUR_SECONDS)));
+    }
+
     /// Downloads from none of `relays`, even if an authority refers to them.
     pub fn exclude_caches(&self, relays: Vec<Identity>) {
         *self.state.excluded_caches.lock() = relays;
@@ -179,6 +193,13 @@ impl SubscriberState {
         self.last_round_time
             .lock()
             .is_some_and(|time| get_unix_time().abs_diff(time) <= max_age)
+    }
+
+    fn may_ask_authorities(&self) -> bool {
+        let delay_seconds = *self.hosting_delay_seconds.lock();
+        delay_seconds.is_none_or(|delay| {
+            get_unix_time() >= self.store.get_signed_time() + LIST_LIFETIME_SECONDS + delay
+        })
     }
 
     /// Keeps a current node current while its round waits for servers that do not answer.

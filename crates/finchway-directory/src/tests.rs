@@ -24,6 +24,8 @@ mod response_size;
 mod restarts;
 mod saved_lists;
 mod scale;
+mod service_descriptors;
 mod serving;
+mod store_selection;
 mod successors;
 mod synthetic;

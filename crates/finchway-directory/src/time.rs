@@ -46,6 +46,8 @@ pub struct Timing {
     pub epoch: Duration,
     /// The first delay after a failed request.
     pub min_retry_delay: Duration,
+    /// The length of a [`Day`](crate::hidden::Day).
+    pub day_seconds: u64,
     update_interval_per_relay: Duration,
 }
 
@@ -53,13 +55,23 @@ impl Timing {
     pub const PUBLIC: Self = Self {
         epoch: Duration::from_secs(30),
         min_retry_delay: Duration::from_secs(2),
+        day_seconds: DAY_SECONDS,
         update_interval_per_relay: Duration::from_millis(200),
     };
     pub const TESTING: Self = Self {
         epoch: Duration::from_secs(1),
         min_retry_delay: Duration::from_millis(250),
+        day_seconds: 600,
         update_interval_per_relay: Duration::from_millis(5),
     };
+
+    pub fn select(testing_network: bool) -> Self {
+        if testing_network {
+            Self::TESTING
+        } else {
+            Self::PUBLIC
+        }
+    }
 
     /// Returns the time between two downloads by one node.
     ///

@@ -13,6 +13,7 @@ use self::records::{TableBuilder, TableRecord};
 use crate::{
     NetworkView, RelayRecord,
     codec::{PackedSequence, compute_encoded_size, deserialize_bounded},
+    hidden::seeds::Shares,
     list::{Body, Entry, Header, MAX_RELAYS, SIGNATURE_CONTEXT, SignedList, Slot, find_list},
     settings::MAX_AUTHORITIES,
     signed::SignedBytes,
@@ -239,8 +240,10 @@ impl ListDiff {
         if body.hash != header.slots_hash || body.slots.len() != header.slot_count {
             return Err(DiffError::Mismatch);
         }
+        let shares = self.signed_header.decode_unverified::<(Header, Shares)>();
         Ok(SignedList {
             header,
+            shares: Arc::new(shares.map(|(_, shares)| shares).unwrap_or_default()),
             signed_header: Some(self.signed_header),
             body,
         })

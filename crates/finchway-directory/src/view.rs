@@ -1,6 +1,7 @@
 //! The network as a majority of the authorities describes it.
 
 mod guards;
+mod stores;
 mod votes;
 
 use std::{
@@ -20,6 +21,7 @@ use self::{
 };
 use crate::{
     DirectorySettings, RelayRecord,
+    hidden::seeds::DailyValues,
     list::{Entry, SignedList, WEIGHT_UNIT, find_majority_time},
     position_weights::PositionWeights,
     roles::Role,
@@ -35,6 +37,7 @@ pub struct NetworkView {
     denied_relays: HashSet<Identity>,
     position_weights: PositionWeights,
     guard_thresholds: GuardThresholds,
+    daily_values: DailyValues,
     testing_network: bool,
     /// Advances without a new view while the lists keep their content.
     time: AtomicU64,
@@ -64,8 +67,11 @@ impl NetworkView {
             apply_network_limits(&mut entries);
         }
         let time = find_majority_time(lists.iter().copied(), majority).unwrap_or(0);
-        Self::from_entries(entries, time, settings.testing_network)
-            .with_denied_relays(combine_denials(lists, majority))
+        Self {
+            daily_values: DailyValues::from_lists(lists, majority),
+            ..Self::from_entries(entries, time, settings.testing_network)
+        }
+        .with_denied_relays(combine_denials(lists, majority))
     }
 
     /// Adds to the relays for which [`Self::is_denied`] is true.
@@ -95,6 +101,7 @@ impl NetworkView {
             guard_thresholds,
             entries,
             denied_relays: HashSet::new(),
+            daily_values: DailyValues::default(),
             testing_network,
             time: AtomicU64::new(time),
         }
@@ -106,8 +113,11 @@ impl NetworkView {
             (other.get_relay(&record.identity))
                 .is_some_and(|other| other.roles == record.roles && other.family == record.family)
         });
-        Self::from_entries(self.entries, self.time.into_inner(), self.testing_network)
-            .with_denied_relays(&self.denied_relays | &other.denied_relays)
+        Self {
+            daily_values: self.daily_values,
+            ..Self::from_entries(self.entries, self.time.into_inner(), self.testing_network)
+        }
+        .with_denied_relays(&self.denied_relays | &other.denied_relays)
     }
 
     /// Returns the Unix time that a majority of the lists has reached, or 0 without a majority.

@@ -20,6 +20,8 @@ pub enum Extension {
     MoveRequest = 2,
     /// Of a link: [`Frame::Demote`](crate::frame::Frame::Demote).
     Demote = 3,
+    /// Of a circuit: the control messages of [hidden services](crate::service), and descriptor streams.
+    HiddenServices = 8,
 }
 
 /// Who negotiates an extension.
@@ -35,7 +37,7 @@ impl Extension {
     pub fn get_scope(self) -> ExtensionScope {
         match self {
             Self::Surplus | Self::Demote => ExtensionScope::Link,
-            Self::MoveRequest => ExtensionScope::Circuit,
+            Self::MoveRequest | Self::HiddenServices => ExtensionScope::Circuit,
         }
     }
 }

@@ -6,13 +6,17 @@
 //! Each Noise payload is an [`ExtensionList`]: the client's offer, and the part that the hop accepts.
 //! Noise encrypts and authenticates both, so the relays that carry them can neither read nor alter them.
 
+mod service;
 mod x25519;
 
 use serde::{Deserialize, Serialize};
 use snow::{Builder, HandshakeState};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
-pub use self::x25519::{OnionKey, OnionPublicKey};
+pub use self::{
+    service::{ServiceInitiator, ServiceRequest, ServiceResponder, answer_inner_handshake},
+    x25519::{OnionKey, OnionPublicKey},
+};
 use crate::{
     ProtocolError,
     extension::{ExtensionList, ExtensionScope, ExtensionSet},
@@ -84,6 +88,8 @@ pub enum HandshakeError {
     UnknownType,
     #[error("the handshake message has a malformed extension list")]
     MalformedExtensions,
+    #[error("the handshake message has a malformed or oversized payload")]
+    MalformedPayload,
     #[error("the handshake reply accepts an extension that was not offered")]
     UnofferedExtension,
     #[error("the handshake request names an onion key that this hop does not have")]
@@ -118,18 +124,26 @@ impl Initiator {
         hop_position: u8,
         offer: ExtensionList,
     ) -> Result<(Self, HandshakeRequest), HandshakeError> {
-        let mut state = create_builder(None)
-            .prologue(&encode_prologue(identity, hop_position))?
-            .remote_public_key(&onion_key.0)?
-            .build_initiator()?;
-        let header = [&[NOISE_NK_TYPE], &onion_key.0[..KEY_ID_SIZE]].concat();
-        let request = write_message(&mut state, header, &offer)?;
-        let state = Box::new(state);
-        Ok((Self { state, offer }, request))
+        let prologue = encode_prologue(NOISE_NK_TYPE, identity, hop_position);
+        let header = create_header(NOISE_NK_TYPE, onion_key);
+        Self::write_offer(create_initiator(&prologue, onion_key)?, header, offer)
     }
 
     pub fn finish(mut self, reply: &HandshakeReply) -> Result<HopKeys, HandshakeError> {
         let answer = read_message(&mut self.state, reply)?;
+        self.accept_answer(&answer)
+    }
+
+    fn write_offer(
+        mut state: Box<HandshakeState>,
+        header: Vec<u8>,
+        offer: ExtensionList,
+    ) -> Result<(Self, HandshakeRequest), HandshakeError> {
+        let request = write_message(&mut state, header, &offer)?;
+        Ok((Self { state, offer }, request))
+    }
+
+    fn accept_answer(mut self, answer: &ExtensionList) -> Result<HopKeys, HandshakeError> {
         if !answer
             .0
             .keys()
@@ -137,7 +151,7 @@ impl Initiator {
         {
             return Err(HandshakeError::UnofferedExtension);
         }
-        let extensions = ExtensionSet::all().negotiate_with(&answer, ExtensionScope::Circuit);
+        let extensions = ExtensionSet::all().negotiate_with(answer, ExtensionScope::Circuit);
         Ok(derive_hop_keys(&mut self.state, extensions))
     }
 }
@@ -154,18 +168,55 @@ pub fn answer_handshake<'a>(
     extensions: ExtensionSet,
     request: &HandshakeRequest,
 ) -> Result<(HopKeys, HandshakeReply), HandshakeError> {
+    let (onion_key, message) = select_onion_key(NOISE_NK_TYPE, onion_keys, request)?;
+    let prologue = encode_prologue(NOISE_NK_TYPE, identity, hop_position);
+    answer_offer(create_responder(&prologue, onion_key)?, message, extensions)
+}
+
+fn create_header(handshake_type: u8, onion_key: &OnionPublicKey) -> Vec<u8> {
+    [&[handshake_type], &onion_key.0[..KEY_ID_SIZE]].concat()
+}
+
+/// Returns the key that the header of `request` names, and the Noise message after that header.
+fn select_onion_key<'a>(
+    handshake_type: u8,
+    onion_keys: impl IntoIterator<Item = &'a OnionKey>,
+    request: &[u8],
+) -> Result<(&'a OnionKey, &[u8]), HandshakeError> {
     let (key_id, message) = request
-        .strip_prefix(&[NOISE_NK_TYPE])
+        .strip_prefix(&[handshake_type])
         .and_then(|body| body.split_at_checked(KEY_ID_SIZE))
         .ok_or(HandshakeError::UnknownType)?;
     let onion_key = onion_keys
         .into_iter()
         .find(|key| key.get_public_key().0.starts_with(key_id))
         .ok_or(HandshakeError::UnknownOnionKey)?;
-    let mut state = create_builder(Some(onion_key))
-        .prologue(&encode_prologue(identity, hop_position))?
-        .local_private_key(onion_key.as_bytes())?
-        .build_responder()?;
+    Ok((onion_key, message))
+}
+
+fn create_initiator(
+    prologue: &[u8],
+    onion_key: &OnionPublicKey,
+) -> Result<Box<HandshakeState>, HandshakeError> {
+    let builder = create_builder(None).prologue(prologue)?;
+    let builder = builder.remote_public_key(&onion_key.0)?;
+    Ok(Box::new(builder.build_initiator()?))
+}
+
+fn create_responder(
+    prologue: &[u8],
+    onion_key: &OnionKey,
+) -> Result<Box<HandshakeState>, HandshakeError> {
+    let builder = create_builder(Some(onion_key)).prologue(prologue)?;
+    let builder = builder.local_private_key(onion_key.as_bytes())?;
+    Ok(Box::new(builder.build_responder()?))
+}
+
+fn answer_offer(
+    mut state: Box<HandshakeState>,
+    message: &[u8],
+    extensions: ExtensionSet,
+) -> Result<(HopKeys, HandshakeReply), HandshakeError> {
     let offer = read_message(&mut state, message)?;
     let extensions = extensions.negotiate_with(&offer, ExtensionScope::Circuit);
     let answer = extensions.to_list(ExtensionScope::Circuit);
@@ -184,13 +235,20 @@ fn read_message(
 
 fn write_message(
     state: &mut HandshakeState,
-    mut header: Vec<u8>,
+    header: Vec<u8>,
     extensions: &ExtensionList,
 ) -> Result<HandshakeMessage, HandshakeError> {
     let payload = postcard::to_vec(extensions).expect("an extension list has an encoding");
+    write_payload(state, header, &payload)
+}
+
+fn write_payload(
+    state: &mut HandshakeState,
+    mut header: Vec<u8>,
+    payload: &[u8],
+) -> Result<HandshakeMessage, HandshakeError> {
     let mut message = [0; MAX_HANDSHAKE_SIZE];
-    let length =
-        state.write_message(&payload, &mut message[..MAX_HANDSHAKE_SIZE - header.len()])?;
+    let length = state.write_message(payload, &mut message[..MAX_HANDSHAKE_SIZE - header.len()])?;
     header.extend(&message[..length]);
     Ok(HandshakeMessage(header))
 }
@@ -201,10 +259,10 @@ fn create_builder<'a>(static_key: Option<&OnionKey>) -> Builder<'a> {
     Builder::with_resolver(parameters, Box::new(x25519::Provider(static_key.cloned())))
 }
 
-fn encode_prologue(identity: &Identity, hop_position: u8) -> Vec<u8> {
+fn encode_prologue(handshake_type: u8, identity: &Identity, hop_position: u8) -> Vec<u8> {
     [
         PROLOGUE_PREFIX,
-        &[NOISE_NK_TYPE],
+        &[handshake_type],
         &identity.0,
         &[hop_position],
     ]
@@ -298,7 +356,7 @@ mod tests {
     fn both_sides_get_the_circuit_extensions_that_they_share() {
         let key = OnionKey::generate();
         let (all, none) = (ExtensionSet::all(), ExtensionSet::default());
-        let shared = ExtensionSet::from_iter([Extension::MoveRequest]);
+        let shared = ExtensionSet::from_iter([Extension::MoveRequest, Extension::HiddenServices]);
         for (offered, supported, expected) in
             [(all, all, shared), (all, none, none), (none, all, none)]
         {

@@ -20,6 +20,12 @@ pub enum HopRole {
     Detour,
     Exit,
     Endpoint,
+    /// The relay between a vanguard and a hidden service's gateway or store.
+    ThirdHop,
+    /// The last relay of a hidden service's listening circuit.
+    Gateway,
+    /// The relay after the third hop. Only the handshake shows which of the two it is to be.
+    GatewayOrStore,
 }
 
 impl HopRole {
@@ -29,6 +35,9 @@ impl HopRole {
             (0, _) => Some(Self::Guard),
             (1, _) => Some(Self::Middle),
             (2, CircuitPurpose::Detour) => Some(Self::Detour),
+            (2, CircuitPurpose::Service) => Some(Self::ThirdHop),
+            (2, CircuitPurpose::Listener) => Some(Self::Gateway),
+            (LAST_POSITION, CircuitPurpose::Service) => Some(Self::GatewayOrStore),
             (2, _) | (LAST_POSITION, CircuitPurpose::Resume) => Some(Self::Exit),
             _ => None,
         }
@@ -44,7 +53,12 @@ impl HopRole {
         matches!(self, Self::Guard | Self::Middle)
     }
 
-    /// Returns whether streams can end at a hop with this role.
+    /// Returns whether only the circuits of hidden services have this role.
+    pub fn is_for_services(self) -> bool {
+        matches!(self, Self::ThirdHop | Self::Gateway | Self::GatewayOrStore)
+    }
+
+    /// Returns whether applications' streams can end at a hop with this role.
     pub fn is_far_end(self) -> bool {
         matches!(self, Self::Exit | Self::Endpoint)
     }

@@ -16,6 +16,7 @@ pub mod onion;
 pub mod probe;
 pub mod random;
 pub mod reason;
+pub mod service;
 pub mod stream;
 mod wire;
 

@@ -15,6 +15,7 @@ use crate::{
     identity::{Identity, Signature},
     onion::CircuitToken,
     reason::{ExtendFailure, ResetReason},
+    service::{ClientProof, GatewayList, ListenerSecret},
     wire::{Wire, define_tagged_enum, encode_value, implement_wire_with_postcard},
 };
 
@@ -50,6 +51,8 @@ pub enum TargetKind {
     Resolve = 1,
     /// Looks up the name of the address `host`.
     ResolvePointer = 2,
+    /// At a store: fetches or uploads the descriptor of the blinded key `host`.
+    Descriptor = 4,
 }
 
 impl From<TargetKind> for u8 {
@@ -179,6 +182,16 @@ define_tagged_enum! {
             identity: Identity,
             signature: Signature,
         } = 3,
+        /// From a service to its gateway: this circuit waits for a client of the secret's handle.
+        Listen(secret: ListenerSecret) = 8,
+        /// The gateway's one answer to that: a client's inner handshake.
+        Incoming(request: HandshakeRequest) = 9,
+        /// The service's last message to the gateway, which then joins the two circuits.
+        Accept(reply: HandshakeReply) = 10,
+        /// A client's first message to a service. Only a private service needs the proof.
+        Authorize(proof: Option<ClientProof>) = 11,
+        /// From a service to a client: its current entries, which replace those of the descriptor.
+        Gateways(entries: GatewayList) = 12,
     }
 }
 
@@ -260,8 +273,13 @@ impl<'a> Message<'a> {
 
     /// Returns the extension that defines this message, or `None` for the base protocol.
     pub fn get_extension(&self) -> Option<Extension> {
+        use ControlMessage::{Accept, Authorize, Gateways, Incoming, Listen};
+
         match self {
             Self::Protect(_) | Self::MoveRequest(_) => Some(Extension::MoveRequest),
+            Self::Control(Listen(_) | Incoming(_) | Accept(_) | Authorize(_) | Gateways(_)) => {
+                Some(Extension::HiddenServices)
+            }
             _ => None,
         }
     }

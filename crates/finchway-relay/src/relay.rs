@@ -3,14 +3,17 @@
 mod circuit;
 mod endpoint_history;
 mod exit;
+mod gateway;
 mod known_relays;
 mod link_table;
 mod links;
 mod metrics;
 mod quota;
+mod service_hops;
 mod settings;
 mod state;
 mod stop_history;
+mod store;
 mod stream_destinations;
 mod uplink;
 mod uplink_test;
@@ -109,6 +112,8 @@ impl Relay {
             connector: Connector::new(Some(&identity_key)),
             known_relays: KnownRelays::load(publisher.get_subscriber().get_view(), data_directory),
             endpoint_history: Default::default(),
+            gateway: Default::default(),
+            descriptor_store: Default::default(),
             stop_history: Default::default(),
             stream_destinations: Default::default(),
             links: LinkTable::default(),

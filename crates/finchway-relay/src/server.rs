@@ -124,6 +124,17 @@ pub trait Hop: Send + Sync + 'static {
         unauthorized: Option<PendingAuthorization>,
     ) -> impl Future<Output = ()> + Send;
 
+    /// Replaces [`Self::answer_handshake`] and [`Self::serve_circuit`] in a role of hidden services,
+    /// where the reply may have to wait for a service.
+    fn serve_service_hop(
+        self: &Arc<Self>,
+        _role: HopRole,
+        _request: &CreateRequest,
+        circuit: Circuit,
+    ) {
+        circuit.refuse(RefusalReason::Role);
+    }
+
     /// Answers `request`, an `Extend` on a circuit that a full node has admitted for a resume.
     fn extend_resume_attempt(
         self: Arc<Self>,

@@ -6,20 +6,35 @@ use finchway_protocol::identity::{Identity, IdentityKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
-use crate::{StorageError, file};
+use crate::{StorageError, StoredKey, load_key, load_or_store_key};
 
 const FILE_NAME: &str = "identity.key";
-const FORMAT_VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
-struct StoredKey {
-    /// Every 32-byte value is a valid seed, so only this copy of the public key detects damage.
+struct KeyFile {
     identity: Identity,
     #[serde(with = "hex")]
     seed: [u8; 32],
 }
 
-impl Drop for StoredKey {
+impl StoredKey for KeyFile {
+    const FORMAT_VERSION: u32 = 1;
+    const MISMATCH_CAUSE: &str = "its seed does not match its identity";
+    type Key = IdentityKey;
+
+    fn from_key(key: &IdentityKey) -> Self {
+        Self {
+            identity: key.get_identity(),
+            seed: *key.as_seed(),
+        }
+    }
+
+    fn to_key(&self) -> Option<IdentityKey> {
+        Some(IdentityKey::from_seed(&self.seed)).filter(|key| key.get_identity() == self.identity)
+    }
+}
+
+impl Drop for KeyFile {
     fn drop(&mut self) {
         self.seed.zeroize();
     }
@@ -38,45 +53,10 @@ pub fn load_or_store_identity_key(
     data_directory: &Path,
     create_key: impl FnOnce() -> IdentityKey,
 ) -> Result<IdentityKey, StorageError> {
-    file::create_directory(data_directory)?;
-    // Without this lock, two processes that start together could each create a key.
-    let _creation_lock = file::lock_directory(data_directory)?;
-
-    match load_identity_key(data_directory)? {
-        Some(key) => Ok(key),
-        None => store_key(&data_directory.join(FILE_NAME), create_key()),
-    }
+    load_or_store_key::<KeyFile>(&data_directory.join(FILE_NAME), create_key)
 }
 
 /// Returns the identity key in `data_directory` if there is one, and writes nothing.
 pub fn load_identity_key(data_directory: &Path) -> Result<Option<IdentityKey>, StorageError> {
-    let path = data_directory.join(FILE_NAME);
-    match file::load_state(&path, FORMAT_VERSION) {
-        Ok(stored_key) => stored_key.map(|key| verify_key(&path, &key)).transpose(),
-        Err(StorageError::DamagedState { path, cause }) => {
-            Err(StorageError::DamagedKey { path, cause })
-        }
-        Err(error) => Err(error),
-    }
-}
-
-fn verify_key(path: &Path, stored_key: &StoredKey) -> Result<IdentityKey, StorageError> {
-    let key = IdentityKey::from_seed(&stored_key.seed);
-    if key.get_identity() != stored_key.identity {
-        return Err(StorageError::DamagedKey {
-            path: path.to_owned(),
-            cause: "its seed does not match its identity".to_owned(),
-        });
-    }
-    Ok(key)
-}
-
-fn store_key(path: &Path, key: IdentityKey) -> Result<IdentityKey, StorageError> {
-    let stored_key = StoredKey {
-        identity: key.get_identity(),
-        seed: *key.as_seed(),
-    };
-    file::store_state(path, FORMAT_VERSION, &stored_key)?;
-    tracing::info!(?path, "created a new identity key");
-    Ok(key)
+    load_key::<KeyFile>(&data_directory.join(FILE_NAME))
 }

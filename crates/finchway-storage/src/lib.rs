@@ -6,6 +6,7 @@
 mod error;
 mod file;
 mod identity_key;
+mod key_file;
 mod spare_file;
 mod state_writer;
 mod summary_file;
@@ -24,6 +25,7 @@ pub use crate::{
     error::StorageError,
     file::{load_state, store_state},
     identity_key::{load_identity_key, load_or_create_identity_key, load_or_store_identity_key},
+    key_file::{StoredKey, load_key, load_or_store_key},
 };
 
 const LOCK_FILE_NAME: &str = "lock";

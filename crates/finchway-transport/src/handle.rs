@@ -12,6 +12,7 @@
 mod circuit;
 mod data_path;
 mod link;
+mod service_circuit;
 mod stream;
 
 pub(crate) use circuit::CircuitNotifier;

@@ -21,6 +21,7 @@ use crate::{
     connect::{ConnectArguments, run_connect},
     daemon::{Client, run_daemon},
     network::{format_network_file, sign_network_file},
+    serve::{ServeArguments, ServiceKeyArguments, run_serve, run_service_key},
     status::{DaemonSelector, format_relays, format_status, request_reload, run_top},
     testnet::{DemoArguments, TestnetArguments, run_demo, run_testnet},
     window_helper::run_window_helper,
@@ -85,6 +86,15 @@ pub enum Command {
     /// The stream has a circuit of its own. The end of standard input closes only the sending
     /// direction. The exit status is 0 once both directions have ended, and 1 after a reset.
     Connect(ConnectArguments),
+    /// Publish a hidden service through a running client
+    ///
+    /// Prints the hostname, LABEL.finch, once the service is reachable, and serves until it is
+    /// stopped. The machine needs no public address or port.
+    Serve(ServeArguments),
+    /// Create a client's key for a private hidden service if absent, and print its public half
+    ///
+    /// Give that to the service's operator, for `finchway serve --allow` or authorized_clients.
+    ServiceKey(ServiceKeyArguments),
     /// Print the state of a running daemon
     Status {
         #[command(flatten)]
@@ -160,6 +170,8 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
             print_result(&format_effective_config(kind, &file)?)?
         }
         Command::Connect(arguments) => run_connect(&arguments)?,
+        Command::Serve(arguments) => run_serve(arguments)?,
+        Command::ServiceKey(arguments) => run_service_key(arguments)?,
         Command::Status { daemon, json } => {
             print_result(&format_status(&daemon.find_data_directory()?, json)?)?
         }
@@ -182,7 +194,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
 }
 
 /// Unlike `println!`, this does not panic when standard output is closed or its disk is full.
-fn print_result(text: &str) -> io::Result<()> {
+pub fn print_result(text: &str) -> io::Result<()> {
     writeln!(io::stdout(), "{}", text.trim_end())
 }
 

@@ -7,6 +7,7 @@ mod kinds;
 mod network_file;
 mod paths;
 mod sections;
+mod services;
 
 use std::path::Path;
 
@@ -23,6 +24,7 @@ pub use self::{
     },
     network_file::NetworkFile,
     sections::{read_data_directory, read_directory_settings},
+    services::{ServiceEntry, ServicePort},
 };
 
 /// The keys that a daemon reads only when it starts.

@@ -4,6 +4,7 @@ mod client;
 #[cfg(feature = "testnet")]
 mod client_group;
 mod kinds;
+mod services;
 
 use std::{
     io,
@@ -40,13 +41,15 @@ use tracing::{error, info, warn};
 pub use self::client::Client;
 #[cfg(feature = "testnet")]
 pub use self::client_group::run_client_group;
+use self::services::{HiddenServices, NOT_A_CLIENT, encode_event};
 use crate::{
     config::{Config, KindConfig},
     huge_pages,
     logging::start_log_thread,
+    serve::ServeEvent,
     status::{
-        ConfigFileId, DaemonMetrics, DescriptorReserve, Request, StatusDetails, StatusReport,
-        StatusServer, log_summaries,
+        ConfigFileId, DaemonMetrics, DescriptorReserve, Request, Response, StatusDetails,
+        StatusReport, StatusServer, log_summaries,
     },
 };
 
@@ -75,6 +78,10 @@ pub trait Daemon: Sized + Send + Sync + 'static {
     fn get_details(&self) -> StatusDetails;
 
     fn get_directory(&self) -> Option<DirectoryHandle> {
+        None
+    }
+
+    fn get_services(&self) -> Option<Arc<HiddenServices>> {
         None
     }
 
@@ -310,7 +317,7 @@ type LoadedFiles<D> = (
 );
 
 impl<D: Daemon> Service<D> {
-    async fn handle_request(self: Arc<Self>, request: Request) -> String {
+    async fn handle_request(self: Arc<Self>, request: Request) -> Response {
         let response = match request {
             Request::Status => serde_json::to_string_pretty(
                 &self.reserve.lend_descriptors(|| self.create_report()),
@@ -327,8 +334,23 @@ impl<D: Daemon> Service<D> {
                     .map(|directory| directory.list_relays()),
             ),
             Request::Reload => serde_json::to_string(&self.reload_config().await.err()),
+            Request::Serve(entry) => match self.daemon.get_services() {
+                Some(services) => {
+                    let start_session =
+                        |stream| _ = tokio::spawn(services.run_session(entry, stream));
+                    return Response::Session(Box::new(start_session));
+                }
+                None => Ok(encode_event(&ServeEvent::Rejected(NOT_A_CLIENT.to_owned()))),
+            },
+            Request::AssignKey(hostname, assignment) => {
+                let assign_key = async {
+                    let services = self.daemon.get_services().context(NOT_A_CLIENT)?;
+                    services.assign_key(hostname, assignment).await
+                };
+                serde_json::to_string(&assign_key.await.err().map(|error| format!("{error:#}")))
+            }
         };
-        response.expect("a response is valid JSON")
+        Response::Text(response.expect("a response is valid JSON"))
     }
 
     fn create_report(&self) -> StatusReport {

@@ -8,6 +8,7 @@ mod huge_pages;
 mod logging;
 mod network;
 mod process;
+mod serve;
 mod status;
 #[cfg_attr(not(feature = "testnet"), path = "testnet_launcher.rs")]
 mod testnet;

@@ -25,8 +25,11 @@ pub use self::{
     metrics::DaemonMetrics,
     relays::format_relays,
     selector::DaemonSelector,
-    server::{DescriptorReserve, StatusServer},
-    socket::{ConfigFileId, ReloadRejection, Request, fetch_report, request_reload},
+    server::{DescriptorReserve, Response, StatusServer},
+    socket::{
+        ConfigFileId, ReloadRejection, Request, fetch_report, fetch_response, open_session,
+        request_reload,
+    },
     top::run_top,
 };
 

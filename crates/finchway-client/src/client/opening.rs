@@ -7,12 +7,12 @@ use finchway_transport::{DataPath, Stream};
 
 use super::{ClientCore, RequestRules};
 use crate::{
-    destination::Destination,
     driver::{Driver, StreamTask},
     error::StreamError,
     failure::StreamFailure,
     options::StreamOptions,
     pool::IsolationKey,
+    routing::Receiver,
 };
 
 impl ClientCore {
@@ -25,9 +25,18 @@ impl ClientCore {
     ) -> Result<StreamTask, StreamFailure> {
         let rules = self.0.requests.lock();
         match self.admit_request(&rules, &target, options) {
-            Ok((key, destination)) => {
+            Ok((key, receiver)) => {
                 let stream = create_stream(&self.0.services.data_path, target.clone())?;
-                Ok(self.0.driver.add_stream(stream, target, key, destination))
+                Ok(match receiver {
+                    Receiver::Pool(destination) => {
+                        self.0.driver.add_stream(stream, target, key, destination)
+                    }
+                    Receiver::Service(name) => {
+                        self.0
+                            .hidden
+                            .add_stream(stream, target, key, name, options.name_access)
+                    }
+                })
             }
             Err(cause) => {
                 drop(rules);
@@ -57,12 +66,11 @@ impl ClientCore {
         rules: &RequestRules,
         target: &Target,
         options: &StreamOptions,
-    ) -> Result<(IsolationKey, Destination), StreamError> {
+    ) -> Result<(IsolationKey, Receiver), StreamError> {
         if rules.is_shutting_down {
             return Err(StreamError::ShuttingDown);
         }
-        let route = rules.routing.route_request(target, options);
-        let route = route.ok_or(StreamError::UnknownEndpoint)?;
+        let route = rules.routing.route_request(target, options)?;
         let data_path = &self.0.services.data_path;
         if data_path.get_load().lacks_stream_memory {
             data_path.count_refusal(RefusalReason::Memory);

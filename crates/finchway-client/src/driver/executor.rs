@@ -16,11 +16,11 @@ use finchway_protocol::{
     message::Target,
 };
 use finchway_storage::DataDirectory;
-use finchway_transport::{Circuit, Stream, read_suspended_duration};
+use finchway_transport::{Circuit, Link, Stream, read_suspended_duration};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{broadcast, mpsc, watch},
-    time::timeout_at,
+    sync::{broadcast, mpsc, oneshot, watch},
+    time::{timeout, timeout_at},
 };
 use tokio_util::task::AbortOnDropHandle;
 
@@ -36,6 +36,7 @@ use crate::{
     destination::Destination,
     event::ClientEvent,
     guard_file::save_guards,
+    hidden::RESERVE_GUARD_DELAY,
     policy::Outage,
     pool::{BuildOrder, CircuitId, Effect, Event, IsolationKey, Pool, StreamId},
     route::{Hop, Relay},
@@ -58,6 +59,7 @@ pub struct Driver {
     sender: MessageSender,
     events: broadcast::Sender<ClientEvent>,
     stream_count: AtomicU64,
+    is_hosting: watch::Sender<bool>,
 }
 
 struct Executor {
@@ -69,7 +71,10 @@ struct Executor {
     events: broadcast::Sender<ClientEvent>,
     is_ready: bool,
     is_urgent: watch::Sender<bool>,
+    is_hosting: watch::Receiver<bool>,
     links: HashMap<Identity, (LinkReceiver, Task)>,
+    /// Answered once the pool's effects have been executed.
+    link_requests: Vec<(Identity, oneshot::Sender<LinkReceiver>)>,
     /// The handle is `None` during the build.
     circuits: HashMap<CircuitId, (Option<Arc<Circuit>>, Task)>,
     streams: HashMap<StreamId, mpsc::UnboundedSender<StreamCommand>>,
@@ -97,7 +102,9 @@ impl Driver {
             sender.clone(),
         ));
         let events = broadcast::Sender::new(MAX_PENDING_EVENTS);
+        let is_hosting = watch::Sender::new(false);
         let executor = Executor {
+            is_hosting: is_hosting.subscribe(),
             services,
             identity_key: Arc::new(identity_key),
             data_directory,
@@ -107,6 +114,7 @@ impl Driver {
             is_ready: false,
             is_urgent: watch::Sender::new(false),
             links: HashMap::new(),
+            link_requests: Vec::new(),
             circuits: HashMap::new(),
             streams: HashMap::new(),
             outage_task: None,
@@ -118,6 +126,7 @@ impl Driver {
             sender,
             events,
             stream_count: AtomicU64::new(0),
+            is_hosting,
         }
     }
 
@@ -125,26 +134,44 @@ impl Driver {
     pub fn add_stream(
         &self,
         stream: Stream,
-        Target { host, port, .. }: Target,
+        target: Target,
         key: IsolationKey,
         destination: Destination,
     ) -> StreamTask {
-        let id = self.stream_count.fetch_add(1, Ordering::Relaxed);
-        let (command_sender, commands) = mpsc::unbounded_channel();
-        self.sender
-            .send_message(Message::StreamHandle(id, command_sender));
+        let (id, task) = self.register_stream(stream, target, &self.sender);
         self.sender
             .send_event(Event::OpenStream(id, key, destination));
+        task
+    }
+
+    /// Announces `stream` to the subscribers, and to the task behind `sender`, which then gets its events.
+    pub fn register_stream(
+        &self,
+        stream: Stream,
+        Target { host, port, .. }: Target,
+        sender: &MessageSender,
+    ) -> (StreamId, StreamTask) {
+        let id = self.stream_count.fetch_add(1, Ordering::Relaxed);
+        let (command_sender, commands) = mpsc::unbounded_channel();
+        sender.send_message(Message::StreamHandle(id, command_sender));
         let _ = self
             .events
             .send(ClientEvent::StreamRequested { id, host, port });
-        StreamTask::new(
-            id,
-            stream,
-            commands,
-            self.sender.clone(),
-            self.events.clone(),
-        )
+        let task = StreamTask::new(id, stream, commands, sender.clone(), self.events.clone());
+        (id, task)
+    }
+
+    /// Returns the pool's link to `guard`, or `None` if the guard is down or full.
+    pub async fn get_guard_link(&self, guard: Relay) -> Option<Link> {
+        let (reply, receiver) = oneshot::channel();
+        self.sender.send_message(Message::RequestLink(guard, reply));
+        receiver.await.ok()?.wait_for_link().await
+    }
+
+    /// While the client publishes a hidden service, an outage of its guards makes it contact nobody
+    /// else for an hour. Those contacts would coincide with the service's outage.
+    pub fn set_hosting(&self, is_hosting: bool) {
+        self.is_hosting.send_replace(is_hosting);
     }
 
     pub fn subscribe(&self) -> broadcast::Receiver<ClientEvent> {
@@ -216,6 +243,11 @@ impl Executor {
             while let Some(effect) = pool.poll_effect() {
                 self.execute_effect(effect);
             }
+            for (guard, reply) in self.link_requests.drain(..) {
+                if let Some((link, _)) = self.links.get(&guard) {
+                    let _ = reply.send(link.clone());
+                }
+            }
             let is_ready = pool.has_open_circuit();
             if std::mem::replace(&mut self.is_ready, is_ready) != is_ready {
                 let _ = self.events.send(ClientEvent::ReadinessChanged { is_ready });
@@ -242,6 +274,10 @@ impl Executor {
                 }
             }
             Message::StreamHandle(id, commands) => drop(self.streams.insert(id, commands)),
+            Message::RequestLink(guard, reply) => {
+                pool.request_link(&guard);
+                self.link_requests.push((guard.identity, reply));
+            }
         }
     }
 
@@ -313,7 +349,11 @@ impl Executor {
             self.is_urgent.clone(),
             self.sender.clone(),
         );
+        let mut is_hosting = self.is_hosting.clone();
         self.spawn_task(async move {
+            // Otherwise every node with a service would contact the authorities after the same time.
+            let delay = RESERVE_GUARD_DELAY.mul_f64(1.0 + rand::random::<f64>());
+            let _ = timeout(delay, is_hosting.wait_for(|is_hosting| !is_hosting)).await;
             wait_for_network(outage, &services, &is_urgent).await;
             tracing::info!("the network is up and no guard in use works; adding a substitute");
             sender.send_event(Event::NetworkReachable);

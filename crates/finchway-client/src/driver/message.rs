@@ -3,11 +3,16 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use finchway_transport::Circuit;
-use tokio::{sync::mpsc::UnboundedSender, time::timeout};
+use tokio::{
+    sync::{mpsc::UnboundedSender, oneshot},
+    time::timeout,
+};
 
+use super::guard_link::LinkReceiver;
 use crate::{
     error::StreamError,
     pool::{CircuitId, Event, StreamId},
+    route::Relay,
 };
 
 /// A handle precedes the event that tells the pool about it.
@@ -15,10 +20,14 @@ pub enum Message {
     Event(Event),
     CircuitHandle(CircuitId, Arc<Circuit>),
     StreamHandle(StreamId, UnboundedSender<StreamCommand>),
+    /// Connects to the guard, unless it has a link or an attempt.
+    RequestLink(Relay, oneshot::Sender<LinkReceiver>),
 }
 
 pub enum StreamCommand {
     Attach(Arc<Circuit>),
+    /// Reports success to the application before the far end has confirmed the stream.
+    ReplyEarly,
     Abandon(StreamError),
     Finish(Result<(), StreamError>),
 }

@@ -150,6 +150,7 @@ impl StreamTask {
                 self.stream.attach_to(&circuit);
                 self.attach_count += 1;
             }
+            StreamCommand::ReplyEarly => self.stream.reply_early(),
             StreamCommand::Abandon(error) => {
                 self.stream.abandon();
                 self.progress.record_result(Err(error));

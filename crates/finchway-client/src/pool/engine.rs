@@ -18,7 +18,7 @@ use super::{
 use crate::{
     error::StreamError,
     policy::{GuardSample, Policy},
-    route::GUARD_POSITION,
+    route::{GUARD_POSITION, Relay},
     settings::PathSettings,
     status::{CircuitStatus, GuardStatus},
 };
@@ -153,6 +153,12 @@ impl Pool {
             }
         }
         state.effects.pop_front()
+    }
+
+    /// Connects to `guard` for a circuit outside the pool, unless it has a link or an attempt.
+    pub fn request_link(&mut self, guard: &Relay) {
+        let effect = self.links.request_link(&mut self.state, guard);
+        self.state.effects.extend(effect);
     }
 
     pub fn get_timeout(&self) -> Instant {

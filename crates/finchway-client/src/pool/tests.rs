@@ -5,7 +5,7 @@ mod errors;
 mod failover;
 mod guard_sample;
 mod guards;
-mod network;
+pub mod network;
 mod paths;
 mod relay_changes;
 mod repeated_requests;

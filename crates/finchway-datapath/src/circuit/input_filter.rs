@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use finchway_protocol::{
     ProtocolError, cell::CellSize, liveness::NOTICE_PROBE_INTERVAL, message::CellContent,
+    service::compute_gateway_update_limit,
 };
 
 /// A receipt, two acknowledgements, credit and a probe.
@@ -34,12 +35,31 @@ pub(crate) struct InputFilter {
     absorbable_bytes: u64,
     /// The cell that is being read has data for such a stream.
     has_absorbed_data: bool,
+    /// The `Gateways` messages so far, if the far end is a hidden service.
+    gateway_update_count: Option<u64>,
 }
 
 impl InputFilter {
     pub fn record_extend(&mut self) {
         self.unanswered_extend_count += 1;
         self.permitted_answer_count += 1;
+    }
+
+    pub fn record_join(&mut self) {
+        self.gateway_update_count = Some(0);
+    }
+
+    pub fn is_joined(&self) -> bool {
+        self.gateway_update_count.is_some()
+    }
+
+    pub fn check_gateway_update(&mut self, circuit_age: Duration) -> Result<(), ProtocolError> {
+        match &mut self.gateway_update_count {
+            Some(count) if *count < compute_gateway_update_limit(circuit_age) => *count += 1,
+            _ => return Err(ProtocolError::Unexpected("this list of gateways")),
+        }
+        self.permitted_answer_count += 1;
+        Ok(())
     }
 
     pub fn record_open(&mut self) {

@@ -10,6 +10,7 @@ use std::{
 
 use finchway_protocol::{
     ProtocolError,
+    handshake::HopKeys,
     identity::Identity,
     message::{ControlMessage, Message, PayloadWriter, StreamId, StreamMessage},
     reason::ResetReason,
@@ -23,6 +24,7 @@ use crate::{
         monitor::Monitor,
         send_queue::SendQueue,
     },
+    stream::token_scope::TokenScope,
     table::StreamKey,
 };
 
@@ -112,6 +114,9 @@ pub(crate) struct Multiplexer {
     last_stream_cell_at: Instant,
     /// How long the circuit was blocked before its latest grant, if it has had one.
     pub last_credit_wait: Option<Duration>,
+    pub token_scope: TokenScope,
+    /// At a hidden service: the keys of the end-to-end layer, until the client's first cell.
+    far_end_keys: Option<Box<HopKeys>>,
 }
 
 impl Multiplexer {
@@ -137,7 +142,28 @@ impl Multiplexer {
             last_used_at: now,
             last_stream_cell_at: now,
             last_credit_wait: None,
+            token_scope: TokenScope::default(),
+            far_end_keys: None,
         }
+    }
+
+    /// Returns the far end of a circuit that this node has built. It is silent until the client's first cell.
+    pub fn for_service(keys: HopKeys, token_scope: TokenScope, now: Instant) -> Self {
+        let mut multiplexer = Self::new(false, now);
+        multiplexer.token_scope = token_scope;
+        multiplexer.far_end_keys = Some(Box::new(keys));
+        multiplexer.monitor.is_extending = true;
+        multiplexer
+    }
+
+    pub fn take_far_end_keys(&mut self) -> Option<Box<HopKeys>> {
+        let keys = self.far_end_keys.take()?;
+        self.monitor.is_extending = false;
+        Some(keys)
+    }
+
+    pub fn has_streams(&self) -> bool {
+        !self.streams.is_empty() || !self.arriving_streams.is_empty()
     }
 
     pub fn is_client(&self) -> bool {
@@ -189,10 +215,32 @@ impl Multiplexer {
 
     pub fn record_control_message(&mut self, message: &ControlMessage, now: Instant) {
         self.last_used_at = now;
-        if let ControlMessage::Extend { .. } = message {
-            self.input_filter.record_extend();
-            self.monitor.is_extending = true;
+        match message {
+            // After the answer to either, the last hop only forwards cells.
+            ControlMessage::Extend { .. } | ControlMessage::Listen(_) => {
+                self.input_filter.record_extend();
+                self.monitor.is_extending = true;
+            }
+            ControlMessage::Authorize(_) => self.input_filter.record_join(),
+            _ => {}
         }
+    }
+
+    /// Checks a control message that the client has received. `now` includes the time for which the
+    /// host has been suspended.
+    pub fn check_answer(
+        &mut self,
+        message: &ControlMessage,
+        now: Instant,
+    ) -> Result<(), ProtocolError> {
+        if let ControlMessage::Gateways(_) = message {
+            return (self.input_filter).check_gateway_update(now - self.requested_at);
+        }
+        self.input_filter.check_control_message()?;
+        let is_extended = matches!(message, ControlMessage::Extended(_));
+        self.monitor.is_extending &= is_extended || matches!(message, ControlMessage::Incoming(_));
+        self.early_cells = is_extended.then(Vec::new);
+        Ok(())
     }
 
     pub fn get_far_end(&self) -> Option<Identity> {
@@ -219,7 +267,9 @@ impl Multiplexer {
 
     /// Returns whether a message that arrives at `time` took much longer than the handshake's reply.
     pub fn is_delayed(&self, send_time_ms: i64, time: Instant) -> bool {
-        let max_delay = MAX_MESSAGE_DELAY + self.compute_age(time) / CLOCK_DRIFT_DIVISOR;
+        // A circuit to a hidden service has six relays.
+        let queue_delay = MAX_MESSAGE_DELAY * (1 + u32::from(self.input_filter.is_joined()));
+        let max_delay = queue_delay + self.compute_age(time) / CLOCK_DRIFT_DIVISOR;
         self.decode_send_time(send_time_ms)
             .is_none_or(|sent_at| time - sent_at > max_delay)
     }
@@ -315,10 +365,7 @@ impl Multiplexer {
     }
 
     pub fn is_unused_at_far_end(&self) -> bool {
-        !self.is_client
-            && !self.has_resumed_stream
-            && self.streams.is_empty()
-            && self.arriving_streams.is_empty()
+        !self.is_client && !self.has_resumed_stream && !self.has_streams()
     }
 
     /// Returns whether the circuit is to be closed. A far end ignores `has_backlog` and the cells that

@@ -195,13 +195,30 @@ impl Engine {
                     );
                 }
             }
-            CircuitCommand::BecomeFarEnd(keys) => {
-                self.forwarder.become_far_end(key, &keys, &mut self.context)
+            CircuitCommand::BecomeFarEnd(keys, scope) => {
+                self.forwarder
+                    .become_far_end(key, keys, scope, &mut self.context)
+            }
+            CircuitCommand::JoinListener { listener, reply } => self.forwarder.join_listener(
+                key,
+                listener,
+                reply,
+                &mut self.links,
+                &mut self.context,
+            ),
+            CircuitCommand::CloseIfUnused => {
+                if self
+                    .forwarder
+                    .get_multiplexer(key)
+                    .is_some_and(|end| !end.has_streams())
+                {
+                    self.run_circuit_command(key, CircuitCommand::Close(TeardownReason::Finished));
+                }
             }
             CircuitCommand::Join { inbound, reply } => self.forwarder.join_outbound_channel(
                 key,
                 inbound,
-                reply,
+                Some(reply),
                 &mut self.links,
                 &mut self.context,
             ),

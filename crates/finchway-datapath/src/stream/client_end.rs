@@ -152,6 +152,13 @@ impl ClientEnd {
         self.request.take().map(|(_, success_reply)| success_reply)
     }
 
+    /// Writes the success reply before the confirmation, which then writes nothing.
+    pub fn reply_early(&mut self, connection: &mut Connection) {
+        if let Some((_, success_reply)) = &mut self.request {
+            connection.write_reply(&std::mem::take(success_reply));
+        }
+    }
+
     pub fn has_opened(&self) -> bool {
         self.request.is_none()
     }

@@ -10,7 +10,11 @@ use finchway_protocol::{
     stream::StreamReceiver,
 };
 
-use crate::{history::ChannelName, memory::Permit, stream::registry::Retention};
+use crate::{
+    history::ChannelName,
+    memory::Permit,
+    stream::{registry::Retention, token_scope::TokenScope},
+};
 
 /// Below the 30 s that a request waits for a circuit, so a client that has left fails no other's.
 const SLOT_RESERVATION_TIMEOUT: Duration = Duration::from_secs(20);
@@ -18,6 +22,7 @@ const SLOT_RESERVATION_TIMEOUT: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub(crate) struct FarEnd {
     pub permit: Option<Permit>,
+    pub token_scope: TokenScope,
     /// Keeps new users from taking the admission slot that the stream's resume will need.
     pub lost_circuit_permit: Option<Arc<Permit>>,
     /// The client is known to have seen a confirmation. Until then its opens have a target.

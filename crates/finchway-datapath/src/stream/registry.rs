@@ -158,8 +158,8 @@ impl StreamRegistry {
         open_entries.map(|(token, _)| *token).collect()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+    pub fn has_open_tokens(&self) -> bool {
+        self.entries.values().any(Result::is_ok)
     }
 
     pub fn remove_token(&mut self, token: StreamToken) {

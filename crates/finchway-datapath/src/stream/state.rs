@@ -94,7 +94,10 @@ impl StreamState {
         history.record_event(|| {
             let (token, is_client) = match &self.side {
                 Side::Client(client) => (client.get_token(), true),
-                Side::Far(_) => (self.locator, false),
+                Side::Far(far_end) => (
+                    StreamToken(far_end.token_scope.convert_token(self.locator.0)),
+                    false,
+                ),
             };
             let offsets = StreamOffsets {
                 sent: self.sender.get_sent_offset(),

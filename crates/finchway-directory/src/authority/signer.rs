@@ -12,6 +12,7 @@ use super::{
     weights::assign_weights,
 };
 use crate::{
+    hidden::seeds::Shares,
     list::SignedList,
     run_blocking,
     time::{SIGNING_PHASE, UnixTime, get_unix_time},
@@ -79,9 +80,12 @@ pub fn sign_list(state: &AuthorityState, now: Instant, unix_time: UnixTime) {
     }
     let slots = assign_slots(previous_list.as_ref(), entries, &view, signed_at);
     if signed_at == epoch_start || accepted_list.is_none_or(|list| list.body.slots != slots) {
-        store.insert_lists(
-            vec![SignedList::new(slots, signed_at, &state.identity_key)],
-            unix_time,
-        );
+        let (key, settings) = (&state.identity_key, store.get_settings());
+        let mut lists = store.get_lists().to_vec();
+        lists.retain(|list| settings.is_authority(&list.header.authority));
+        let (majority, day_seconds) = (settings.get_majority(), store.timing.day_seconds);
+        let shares = Shares::create(key, &lists, majority, signed_at, day_seconds);
+        let list = SignedList::with_shares(slots, shares, signed_at, key);
+        store.insert_lists(vec![list], unix_time);
     }
 }

@@ -115,6 +115,7 @@ fn convert_list(list: &List, records: &[(Arc<RelayRecord>, Record)]) -> Option<S
     is_valid.then(|| SignedList {
         header,
         signed_header: None,
+        shares: Arc::default(),
         body: Arc::new(Body::new(slots)),
     })
 }

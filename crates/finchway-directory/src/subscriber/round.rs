@@ -296,7 +296,9 @@ impl<'a> Rounds<'a> {
         let mut identities = settings.get_identities();
         identities.shuffle(&mut rand::rng());
         let is_client = self.state.relay_identity.is_none();
-        if is_client {
+        if !self.state.may_ask_authorities() {
+            identities.clear();
+        } else if is_client {
             identities.truncate(CLIENT_AUTHORITY_COUNT);
         }
         let authorities = identities

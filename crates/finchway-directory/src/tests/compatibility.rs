@@ -80,6 +80,38 @@ fn data_directory_of_release_0_1_0_opens_whole() {
 }
 
 #[test]
+fn lists_of_release_0_3_0_have_no_shares_and_still_open_whole_and_pass_through_a_cache() {
+    let host = Host::new();
+    for (name, content) in [
+        (
+            "identity.key",
+            &include_bytes!("release-0.3.0/identity.key")[..],
+        ),
+        (
+            "relay-lists.bin",
+            include_bytes!("release-0.3.0/relay-lists.bin"),
+        ),
+    ] {
+        fs::write(host.data_directory.get_path().join(name), content).unwrap();
+    }
+    let key = host.data_directory.load_or_create_identity_key().unwrap();
+    let authority = AuthorityAddress {
+        address: host.address,
+        identity: key.get_identity(),
+    };
+    let settings = DirectorySettings::new(vec![authority], true);
+    let cache = ListStore::open(settings.clone(), None, Some(host.data_directory)).unwrap();
+    let (client, lists) = (create_store(&settings), cache.get_lists());
+    assert_eq!(
+        deliver_lists(&client, &lists, lists[0].header.signed_at),
+        []
+    );
+    assert!(lists[0].shares.0.is_empty());
+    assert_eq!(client.get_view().get_relay_count(), 3);
+    assert!(!client.get_view().supports_hidden_services());
+}
+
+#[test]
 fn unknown_fields_flags_and_capabilities_pass_through_a_cache() {
     let unknown_fields: UnknownFields =
         decode_value(&encode_value(&Some(vec![7_u8; 1200]))).unwrap();
@@ -98,7 +130,7 @@ fn unknown_fields_flags_and_capabilities_pass_through_a_cache() {
     let mut list = signers[0].sign_entries(entries, START);
     list.signed_header = Some(SignedBytes::new(
         SIGNATURE_CONTEXT,
-        &(list.header, "a new field"),
+        &(list.header, &list.shares, "a new field"),
         &signers[0].key,
     ));
     let (cache, client) = (create_store(&settings), create_store(&settings));

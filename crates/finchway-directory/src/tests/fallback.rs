@@ -122,6 +122,27 @@ async fn client_with_one_guard_avoids_the_authorities_while_one_is_down() {
 }
 
 #[tokio::test]
+async fn host_of_a_service_whose_guard_is_down_avoids_the_authorities_until_its_lists_expire() {
+    for (age_hours, is_hosting, expected) in
+        [(23, true, false), (25, true, true), (23, false, true)]
+    {
+        let network = Network::new(1, 3);
+        let authority = TcpListener::bind(network.authority_hosts[0].address).unwrap();
+        authority.set_nonblocking(true).unwrap();
+        let saved_at = get_unix_time() - age_hours * HOUR_SECONDS;
+        let client = start_client(&network, &network.sign_lists(0, saved_at));
+        client.set_hosting(is_hosting);
+        let mut has_connected = false;
+        wait_until("the client has run a round", || {
+            has_connected |= authority.accept().is_ok();
+            has_connected || client.is_current()
+        })
+        .await;
+        assert_eq!(has_connected, expected, "at an age of {age_hours} h");
+    }
+}
+
+#[tokio::test]
 async fn client_whose_clock_is_ahead_avoids_the_authorities() {
     let guard = Guard {
         clock_offset_seconds: -600,

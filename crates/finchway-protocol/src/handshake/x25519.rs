@@ -71,6 +71,13 @@ impl OnionKey {
     pub fn get_public_key(&self) -> OnionPublicKey {
         self.0.public_key
     }
+
+    /// Returns the X25519 shared secret, or `None` if `peer_key` is a point of low order.
+    pub fn exchange(&self, peer_key: &OnionPublicKey) -> Option<Zeroizing<[u8; 32]>> {
+        let peer_key = UnparsedPublicKey::new(&X25519, peer_key.0);
+        let copy_secret = |secret: &[u8]| secret.try_into().map(Zeroizing::new).map_err(drop);
+        agree(&self.0.private_key, peer_key, (), copy_secret).ok()
+    }
 }
 
 impl fmt::Debug for OnionKey {

@@ -307,7 +307,7 @@ fn reasons_and_purposes_keep_their_codes() {
     }
     assert_eq!(
         join_codes::<CircuitPurpose>(u8::from),
-        "0:Normal 1:Resume 2:Standby 3:Detour"
+        "0:Normal 1:Resume 2:Standby 3:Detour 4:Service 5:Listener"
     );
     assert_eq!(
         join_codes::<RefusalReason>(u8::from),

@@ -81,10 +81,15 @@ impl CircuitRequest {
     }
 
     pub fn get_weight(&self) -> usize {
-        match self.purpose {
-            CircuitPurpose::Standby => TENTH_WEIGHT,
-            _ => UNIT_WEIGHT,
+        match self.is_standby() {
+            true => TENTH_WEIGHT,
+            false => UNIT_WEIGHT,
         }
+    }
+
+    /// A hidden service's listening circuit is as idle as a standby.
+    fn is_standby(&self) -> bool {
+        self.purpose == CircuitPurpose::Standby || self.role == HopRole::Gateway
     }
 }
 
@@ -213,7 +218,6 @@ pub fn find_new_user_refusal(capacity: &Capacity, usage: &Usage) -> Option<Refus
 
 /// The table of reserves: returns the limit on circuits, raised by the reserve that `class` may use.
 fn compute_class_limit(capacity: &Capacity, usage: &Usage, class: RequestClass) -> Limit {
-    use CircuitPurpose::Standby;
     use RequestClass::{Activation, Circuit, ForwardedMove};
 
     let Limit { count, reason } = capacity.compute_circuit_limit(usage);
@@ -233,9 +237,7 @@ fn compute_class_limit(capacity: &Capacity, usage: &Usage, class: RequestClass) 
         _ if lacks_memory => 0,
         ForwardedMove => for_moves,
         Circuit(_) if class.is_unverified_move() => for_moves,
-        Circuit(CircuitRequest {
-            purpose: Standby, ..
-        }) => for_standbys,
+        Circuit(request) if request.is_standby() => for_standbys,
         // Standbys that fit their reserve take no room from new users.
         _ => for_standbys.min(usage.circuits.get_fractional_count()),
     };
@@ -256,14 +258,14 @@ fn decide_circuit(
     request: CircuitRequest,
 ) -> Result<(), Refusal> {
     let capacity = &match request.purpose {
-        CircuitPurpose::Normal => capacity.apply_saturation(),
+        CircuitPurpose::Normal | CircuitPurpose::Service => capacity.apply_saturation(),
         _ => capacity.ignore_saturation(),
     };
     if let Some(reason) = find_overload(capacity, usage) {
         return Err(reason.into());
     }
     let class = RequestClass::Circuit(request);
-    if request.purpose != CircuitPurpose::Standby {
+    if !request.is_standby() {
         if request.role.is_guard_or_middle() {
             check_slot(capacity, usage, class)?;
         } else if usage.streams.get_used_count() >= capacity.compute_flow_count() {

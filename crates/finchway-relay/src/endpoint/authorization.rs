@@ -1,18 +1,22 @@
-//! The clients that may use an endpoint.
+//! The clients that may use an endpoint or a hidden service.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fmt::Display, str::FromStr};
 
-use finchway_protocol::identity::{Identity, ParseIdentityError};
+use finchway_protocol::identity::Identity;
 use serde::{Deserialize, Serialize};
 
 const WILDCARD: &str = "*";
 
-/// Its serialized form is a list of identities, or `["*"]`.
+/// Its serialized form is a list of keys, or `["*"]`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<String>", into = "Vec<String>")]
-pub enum AuthorizedClients {
+#[serde(bound(
+    serialize = "Key: Clone + Display",
+    deserialize = "Key: Ord + FromStr<Err: Display>"
+))]
+pub enum AuthorizedClients<Key = Identity> {
     Everyone,
-    Listed(BTreeSet<Identity>),
+    Listed(BTreeSet<Key>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -20,10 +24,7 @@ pub enum ParseClientsError {
     #[error(r#""*" makes the service public, so it must be the only entry"#)]
     WildcardWithOthers,
     #[error("entry {number} is invalid: {cause}")]
-    Identity {
-        number: usize,
-        cause: ParseIdentityError,
-    },
+    Key { number: usize, cause: String },
 }
 
 impl AuthorizedClients {
@@ -38,14 +39,17 @@ impl AuthorizedClients {
     }
 }
 
-impl TryFrom<Vec<String>> for AuthorizedClients {
+impl<Key: Ord + FromStr<Err: Display>> TryFrom<Vec<String>> for AuthorizedClients<Key> {
     type Error = ParseClientsError;
 
     fn try_from(entries: Vec<String>) -> Result<Self, Self::Error> {
         let parse_entry = |(entry, number): (&String, _)| {
             entry
-                .parse()
-                .map_err(|cause| ParseClientsError::Identity { number, cause })
+                .parse::<Key>()
+                .map_err(|cause| ParseClientsError::Key {
+                    number,
+                    cause: cause.to_string(),
+                })
         };
         match entries.iter().any(|entry| entry.trim() == WILDCARD) {
             true if entries.len() == 1 => Ok(Self::Everyone),
@@ -60,13 +64,11 @@ impl TryFrom<Vec<String>> for AuthorizedClients {
     }
 }
 
-impl From<AuthorizedClients> for Vec<String> {
-    fn from(clients: AuthorizedClients) -> Self {
+impl<Key: Display> From<AuthorizedClients<Key>> for Vec<String> {
+    fn from(clients: AuthorizedClients<Key>) -> Self {
         match clients {
             AuthorizedClients::Everyone => vec![WILDCARD.to_owned()],
-            AuthorizedClients::Listed(identities) => {
-                identities.iter().map(Identity::to_string).collect()
-            }
+            AuthorizedClients::Listed(keys) => keys.iter().map(Key::to_string).collect(),
         }
     }
 }

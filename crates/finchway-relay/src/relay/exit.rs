@@ -88,6 +88,7 @@ impl Exit {
                 }
                 TargetKind::Resolve => self.look_up_addresses(&target.host).await?,
                 TargetKind::ResolvePointer => self.look_up_name(&target.host).await?,
+                TargetKind::Descriptor => return Err(ResetReason::NotPermitted),
             };
             let write_lines = async {
                 let (mut writer, reader) = create_socket_pair().await?;

@@ -50,6 +50,10 @@ impl RelaySettings {
         }
     }
 
+    pub fn is_gateway(&self) -> bool {
+        self.details.is_gateway(self.roles)
+    }
+
     /// Fails if an exit would begin to connect from an address that this host lacks. At a start, such
     /// an address may only be late.
     pub(super) fn check_new_source_addresses(&self, previous: &Self) -> Result<(), DirectoryError> {

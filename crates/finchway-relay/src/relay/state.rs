@@ -8,6 +8,7 @@ use std::{
 
 use finchway_directory::Publisher;
 use finchway_protocol::{
+    extension::Extension,
     frame::{CircuitPurpose, CreateRequest},
     handshake::{HandshakeError, HandshakeReply, HopKeys, answer_handshake},
     hop::{HopRole, MIN_FAR_END_POSITION},
@@ -26,10 +27,12 @@ use super::{
     RelaySettings,
     endpoint_history::EndpointHistory,
     exit::{Exit, ExitHost, ExitStatus},
+    gateway::Gateway,
     known_relays::KnownRelays,
     link_table::LinkTable,
     quota::{Quota, QuotaLevel},
     stop_history::StopHistory,
+    store::DescriptorStore,
     stream_destinations::StreamDestinations,
     uplink::SharedUplink,
 };
@@ -53,6 +56,8 @@ pub struct RelayState {
     pub known_relays: KnownRelays,
     pub links: LinkTable,
     pub endpoint_history: EndpointHistory,
+    pub gateway: Gateway,
+    pub descriptor_store: DescriptorStore,
     pub stop_history: StopHistory,
     pub stream_destinations: StreamDestinations,
     pub quota: Quota,
@@ -211,11 +216,20 @@ impl Hop for RelayState {
             peer.identity
                 .is_some_and(|identity| self.find_relay(&identity).is_some())
         };
-        let roles = self.settings.read().roles;
+        let (roles, is_gateway) = {
+            let settings = self.settings.read();
+            (settings.roles, settings.is_gateway())
+        };
+        let extensions = self.server.data_path.get_extensions();
         let is_served = |role: &HopRole| match role {
+            _ if role.is_for_services() && !extensions.contains(Extension::HiddenServices) => false,
             HopRole::Guard => roles.guard,
-            HopRole::Middle | HopRole::Detour => roles.middle && is_from_relay(),
+            HopRole::Middle | HopRole::Detour | HopRole::ThirdHop => {
+                roles.middle && is_from_relay()
+            }
             HopRole::Exit => (roles.exit || may_resume_streams()) && is_from_relay(),
+            HopRole::Gateway => roles.middle && is_gateway && is_from_relay(),
+            HopRole::GatewayOrStore => is_from_relay(),
             HopRole::Endpoint => false,
         };
         role.filter(is_served).ok_or(RefusalReason::Role)
@@ -233,6 +247,15 @@ impl Hop for RelayState {
             self.server.data_path.get_extensions(),
             &request.handshake,
         )
+    }
+
+    fn serve_service_hop(
+        self: &Arc<Self>,
+        role: HopRole,
+        request: &CreateRequest,
+        circuit: Circuit,
+    ) {
+        self.answer_service_hop(role, request, circuit);
     }
 
     async fn serve_circuit(

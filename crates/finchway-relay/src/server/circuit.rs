@@ -137,6 +137,7 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
         let starts_batch = queue.len().is_multiple_of(MAX_BATCH_SIZE);
         queue.push_back(PendingHandshake {
             request,
+            role,
             circuit,
             resume_attempt: (leases.resume_attempt)
                 .map(|leases| (leases, self.descriptor.resume_attempts.clone())),
@@ -176,6 +177,7 @@ impl<H: Hop> Reservation for CircuitPermit<H> {
     /// Otherwise a relay that is both guard and exit would be a one-hop proxy for resumed streams.
     fn allows_streams(&self) -> bool {
         !self.role.is_guard_or_middle()
+            && !matches!(self.role, HopRole::ThirdHop | HopRole::Gateway)
     }
 
     /// A client whose own link has closed has probably exited.
@@ -207,6 +209,7 @@ impl PendingAuthorization {
 
 pub struct PendingHandshake {
     request: CreateRequest,
+    role: HopRole,
     circuit: Circuit,
     resume_attempt: Option<(ResumeLeases, Arc<()>)>,
     unauthorized: Option<PendingAuthorization>,
@@ -225,6 +228,10 @@ async fn complete_handshakes(hop: Arc<impl Hop>) {
     batch.retain(|pending| pending.circuit.get_teardown().is_none());
     let mut answers = Vec::new();
     for pending in batch {
+        if pending.role.is_for_services() {
+            hop.serve_service_hop(pending.role, &pending.request, pending.circuit);
+            continue;
+        }
         match hop.answer_handshake(&pending.request) {
             Ok((keys, reply)) => answers.push((pending, reply, keys)),
             Err(_) => pending.circuit.refuse(RefusalReason::Handshake),

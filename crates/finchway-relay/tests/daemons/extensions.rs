@@ -215,3 +215,39 @@ async fn an_exit_passes_on_an_unknown_reason_and_a_reply_of_the_largest_size() {
     };
     tokio::join!(run_with_timeout(serve_link), request_circuits);
 }
+
+#[tokio::test]
+async fn only_a_willing_middle_with_the_extension_serves_hidden_services() {
+    let refusal = Some(ExtendFailure::Refused(RefusalReason::Role));
+    for (node, is_middle, gateway, expected) in [
+        ("client", true, true, [None, None]),
+        ("client", true, false, [None, refusal]),
+        ("client", false, true, [refusal; 2]),
+        ("exit", true, true, [refusal; 2]),
+    ] {
+        let mut network = start_network_without_extensions_at(node).await;
+        network.relays[2].reload_with(|settings| {
+            settings.roles.middle = is_middle;
+            settings.details = settings.details.clone().with_gateway(gateway);
+        });
+        let record = network.relays[2].get_record();
+        for (purpose, expected) in [CircuitPurpose::Service, CircuitPurpose::Listener]
+            .into_iter()
+            .zip(expected)
+        {
+            let mut circuit = network.build_circuit(2).await;
+            let extension = circuit.extend_to(
+                record.addresses[0],
+                record.identity,
+                &record.onion_key,
+                purpose,
+            );
+            let result = run_with_timeout(extension).await;
+            assert_eq!(
+                result.is_err().then(|| get_failure(result)),
+                expected,
+                "{node} {purpose:?}"
+            );
+        }
+    }
+}

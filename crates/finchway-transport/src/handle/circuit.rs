@@ -147,15 +147,6 @@ impl Circuit {
         }
     }
 
-    /// Makes this node the far end of a circuit that it has built, after it has answered a client's
-    /// handshake for the next position. The last hop must join the circuit to that client's.
-    ///
-    /// The circuit must have no streams and no unsent message. It then raises
-    /// [`CircuitEvent::StreamRequested`], like an accepted one.
-    pub fn become_far_end(&self, keys: HopKeys) {
-        self.post_command(CircuitCommand::BecomeFarEnd(keys));
-    }
-
     /// Refuses a circuit that was admitted and not accepted.
     pub fn refuse(mut self, reason: RefusalReason) {
         self.is_consumed = true;
@@ -272,7 +263,11 @@ impl Circuit {
         self.post_command(CircuitCommand::AddHop(identity, keys));
     }
 
-    fn post_command(&self, command: CircuitCommand) {
+    pub(super) fn mark_consumed(&mut self) {
+        self.is_consumed = true;
+    }
+
+    pub(super) fn post_command(&self, command: CircuitCommand) {
         let Address { worker, key } = self.address;
         self.inboxes
             .post_command(worker, Command::Circuit(key, command));

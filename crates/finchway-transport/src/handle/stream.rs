@@ -97,6 +97,14 @@ impl Stream {
         self.inboxes.post_to_stream(self.locator, command);
     }
 
+    /// Writes the success reply without waiting for the far end, so that the application's first data
+    /// follows the open at once. A failure then appears as a reset.
+    pub fn reply_early(&mut self) {
+        self.has_opened |= !self.is_released;
+        self.inboxes
+            .post_to_stream(self.locator, StreamCommand::ReplyEarly);
+    }
+
     /// Returns the next event, skipping those that a later [`Self::attach_to`] has made obsolete.
     /// Cancel-safe.
     pub async fn receive_event(&mut self) -> StreamEvent {

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Config, KindConfig,
     sections::{check_minimum, check_ports, locate_invalid_setting},
+    services::{ServiceEntry, check_services},
     warn_unless_loopback,
 };
 
@@ -33,6 +34,8 @@ pub struct RelayConfig {
     #[serde(default)]
     exit_policy: ExitPolicy,
     exit_source_addresses: Option<Vec<IpAddr>>,
+    #[serde(default = "get_default_gateway")]
+    gateway: bool,
     family_secret: Option<FamilySecret>,
     nickname: Option<String>,
     contact: Option<String>,
@@ -68,7 +71,8 @@ impl KindConfig for RelayConfig {
             details: RelayDetails::new(
                 relay.nickname.as_deref().unwrap_or_default(),
                 relay.contact.as_deref().unwrap_or_default(),
-            ),
+            )
+            .with_gateway(relay.gateway),
             max_circuits: relay.max_circuits,
             monthly_quota: relay.monthly_quota.map(Size::as_bytes),
             quota_start_day: relay.quota_start_day,
@@ -109,6 +113,8 @@ pub struct ClientConfig {
     excluded_relays: Vec<Identity>,
     #[serde(default)]
     endpoints: Vec<EndpointEntry>,
+    #[serde(default)]
+    services: Vec<ServiceEntry>,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -125,6 +131,7 @@ struct EndpointEntry {
 pub struct ClientDaemonSettings {
     pub socks_listen: std::net::SocketAddr,
     pub core: ClientSettings,
+    pub services: Vec<ServiceEntry>,
 }
 
 impl KindConfig for ClientConfig {
@@ -150,6 +157,7 @@ impl KindConfig for ClientConfig {
         let endpoints: Vec<_> = client.endpoints.iter().map(convert_entry).collect();
         EndpointAddress::validate_list(&endpoints)
             .map_err(|cause| file.reject_key("endpoints", cause))?;
+        check_services(file, &client.services)?;
         let mut named_relays = [&client.guards, &client.middles, &client.exits]
             .into_iter()
             .flatten();
@@ -170,7 +178,11 @@ impl KindConfig for ClientConfig {
             data_path: config.data_path.create_settings(),
         };
         let socks_listen = client.socks_listen.0;
-        Ok(ClientDaemonSettings { socks_listen, core })
+        Ok(ClientDaemonSettings {
+            socks_listen,
+            core,
+            services: client.services.clone(),
+        })
     }
 
     fn log_warnings(&self) {
@@ -261,6 +273,10 @@ impl KindConfig for EndpointConfig {
 
 fn get_default_shutdown_timeout() -> TimeSpan {
     TimeSpan(DEFAULT_SHUTDOWN_TIMEOUT)
+}
+
+fn get_default_gateway() -> bool {
+    true
 }
 
 fn get_default_socks_listen() -> Address {

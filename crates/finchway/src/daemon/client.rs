@@ -10,7 +10,7 @@ use finchway_storage::DataDirectory;
 use finchway_transport::listener::bind_listener;
 use prometheus_client::registry::Registry;
 
-use super::Daemon;
+use super::{Daemon, HiddenServices};
 use crate::{
     config::{ClientConfig, ClientDaemonSettings},
     status::{ClientDaemonStatus, StatusDetails},
@@ -19,6 +19,8 @@ use crate::{
 pub struct Client {
     pub(super) core: ClientCore,
     proxy: Proxy,
+    /// Absent in a client without a data directory.
+    services: Option<Arc<HiddenServices>>,
 }
 
 impl Client {
@@ -31,7 +33,11 @@ impl Client {
             .with_context(|| format!("cannot listen on socks_listen {socks_listen}"))?;
         let core = start_core()?;
         let proxy = Proxy::start(core.clone(), listener)?;
-        Ok(Self { core, proxy })
+        Ok(Self {
+            core,
+            proxy,
+            services: None,
+        })
     }
 }
 
@@ -43,8 +49,11 @@ impl Daemon for Client {
         data_directory: Arc<DataDirectory>,
         registry: &mut Registry,
     ) -> Result<Self> {
-        let start_core = || ClientCore::start(&settings.core, data_directory);
-        let client = Self::start_on(settings.socks_listen, start_core)?;
+        let start_core = || ClientCore::start(&settings.core, data_directory.clone());
+        let mut client = Self::start_on(settings.socks_listen, start_core)?;
+        let services =
+            HiddenServices::start(client.core.clone(), data_directory, &settings.services);
+        client.services = Some(services?);
         client.core.register_metrics(registry);
         let port = client.proxy.get_address().port();
         tracing::info!("serving SOCKS and HTTP on port {port}");
@@ -66,8 +75,18 @@ impl Daemon for Client {
         Some(self.core.get_directory())
     }
 
+    fn get_services(&self) -> Option<Arc<HiddenServices>> {
+        self.services.clone()
+    }
+
     fn reload(&self, settings: ClientDaemonSettings) -> Result<()> {
-        Ok(self.core.reload(&settings.core)?)
+        let services = self
+            .services
+            .as_ref()
+            .context("the client has no data directory")?;
+        let entries = services.load_entries(&settings.services)?;
+        self.core.reload(&settings.core)?;
+        services.apply_entries(entries)
     }
 
     async fn shut_down(&self) {

@@ -25,6 +25,11 @@ pub struct DaemonSelector {
 }
 
 impl DaemonSelector {
+    pub fn for_kind(kind: NodeKind, config: Option<PathBuf>) -> Self {
+        let kind = Some(kind);
+        Self { kind, config }
+    }
+
     pub fn find_data_directory(self) -> Result<PathBuf> {
         Ok(read_data_directory(&self.find_config_path()?)?)
     }

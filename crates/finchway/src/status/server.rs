@@ -24,7 +24,8 @@ use super::socket::{Request, SOCKET_FILE_NAME, TRANSFER_TIMEOUT, call_with_socke
 
 /// A further connection displaces those that stay open.
 const MAX_CONNECTIONS: usize = 8;
-const MAX_REQUEST_SIZE: u64 = 64;
+/// Enough for a service with the most ports and clients.
+const MAX_REQUEST_SIZE: u64 = 32 * 1024;
 /// Enough for a connection and for the files that a reload reads.
 const RESERVED_DESCRIPTOR_COUNT: usize = 3;
 /// Holds the socket's inode while the daemon is stopped, so that it can restart on a full disk.
@@ -46,13 +47,19 @@ impl DescriptorReserve {
     }
 }
 
+pub enum Response {
+    Text(String),
+    /// Takes the connection over, which then has no timeout and is never displaced.
+    Session(Box<dyn FnOnce(UnixStream) + Send>),
+}
+
 /// Dropping the server removes its socket file.
 pub struct StatusServer {
     data_directory: Arc<DataDirectory>,
 }
 
 impl StatusServer {
-    pub fn start<F: Future<Output = String> + Send + 'static>(
+    pub fn start<F: Future<Output = Response> + Send + 'static>(
         data_directory: Arc<DataDirectory>,
         reserve: Arc<DescriptorReserve>,
         handle_request: impl Fn(Request) -> F + Send + Sync + 'static,
@@ -97,7 +104,7 @@ fn bind_private_socket(path: PathBuf) -> io::Result<UnixListener> {
 }
 
 /// Returns a task, so that a reload completes even if its connection is closed.
-type Handler = Arc<dyn Fn(Request) -> JoinHandle<String> + Send + Sync>;
+type Handler = Arc<dyn Fn(Request) -> JoinHandle<Response> + Send + Sync>;
 
 async fn accept_connections(
     listener: UnixListener,
@@ -141,6 +148,9 @@ async fn serve_request(mut stream: UnixStream, handler: Handler) -> io::Result<(
         .read_line(&mut line)
         .await?;
     let request = serde_json::from_str(&line)?;
-    let response = handler(request).await?;
-    stream.write_all(response.as_bytes()).await
+    match handler(request).await? {
+        Response::Text(text) => stream.write_all(text.as_bytes()).await?,
+        Response::Session(start_session) => start_session(stream),
+    }
+    Ok(())
 }

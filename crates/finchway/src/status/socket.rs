@@ -1,5 +1,5 @@
 //! The Unix socket in a daemon's data directory. A connection carries one line with a request, and
-//! one response, both in JSON.
+//! one response or a session of lines, all in JSON.
 
 use std::{
     fs::File,
@@ -13,15 +13,16 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
+use finchway_directory::hidden::{KeyAssignment, ServiceName};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::StatusReport;
-use crate::config::read_data_directory;
+use crate::config::{ServiceEntry, read_data_directory};
 
 pub const SOCKET_FILE_NAME: &str = "status.sock";
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Request {
     /// Returns a [`StatusReport`].
@@ -32,6 +33,10 @@ pub enum Request {
     ConfigFile,
     /// Returns the reason for which the configuration was rejected, or `null`.
     Reload,
+    /// Starts a session of [`ServeEvent`](crate::serve::ServeEvent) lines. The service ends with it.
+    Serve(ServiceEntry),
+    /// Returns the reason for which the client cannot use the key for that service, or `null`.
+    AssignKey(ServiceName, KeyAssignment),
 }
 
 #[derive(Debug, Deserialize, thiserror::Error)]
@@ -62,13 +67,24 @@ pub fn connect_to_daemon(data_directory: &Path) -> io::Result<UnixStream> {
 
 /// Returns the response as the daemon wrote it.
 pub fn send_request(data_directory: &Path, request: Request) -> Result<String> {
+    let stream = open_session(data_directory, request)?;
+    let result = stream.set_read_timeout(Some(TRANSFER_TIMEOUT));
+    (result.and_then(|()| io::read_to_string(stream)))
+        .map_err(|cause| explain_error(data_directory, cause))
+}
+
+/// Returns the connection on which the daemon answers `request`.
+pub fn open_session(data_directory: &Path, request: Request) -> Result<UnixStream> {
     let result = connect_to_daemon(data_directory).and_then(|mut stream| {
-        stream.set_read_timeout(Some(TRANSFER_TIMEOUT))?;
         stream.write_all((serde_json::to_string(&request)? + "\n").as_bytes())?;
-        io::read_to_string(stream)
+        Ok(stream)
     });
+    result.map_err(|cause| explain_error(data_directory, cause))
+}
+
+fn explain_error(data_directory: &Path, cause: io::Error) -> anyhow::Error {
     let directory = data_directory.display();
-    result.map_err(|cause| match cause.kind() {
+    match cause.kind() {
         io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused => {
             anyhow!(
                 "no daemon is running with data_directory {directory}; a change of that key \
@@ -82,7 +98,7 @@ pub fn send_request(data_directory: &Path, request: Request) -> Result<String> {
             anyhow!("the daemon in {directory} did not answer within {TRANSFER_TIMEOUT:?}")
         }
         _ => anyhow!("cannot read the status socket in {directory}: {cause}"),
-    })
+    }
 }
 
 pub fn fetch_report(data_directory: &Path) -> Result<StatusReport> {

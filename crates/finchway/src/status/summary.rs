@@ -252,6 +252,23 @@ fn append_client_rows(rows: &mut Vec<Row>, status: &ClientDaemonStatus) {
             .map(|warning| format!("{}: {warning}", guard.identity));
         rows.extend(warning.map(|text| Row::new_warning("Guard", text)));
     }
+    for service in &client.services {
+        let name = service.name.as_ref().map(|name| format!(" ({name})"));
+        let state = match (service.is_published, &service.problem) {
+            (true, None) => "published".to_owned(),
+            (true, Some(problem)) => format!("published, but {problem}"),
+            (false, None) => "not published yet".to_owned(),
+            (false, Some(problem)) => format!("not published: {problem}"),
+        };
+        let text = format!(
+            "{}{} {state}; {} gateways, {} streams",
+            service.hostname,
+            name.unwrap_or_default(),
+            service.gateway_count,
+            service.stream_count
+        );
+        rows.push(Row::new("Service", text).warn_if(!service.is_published));
+    }
     let latest_error = client
         .latest_error
         .as_ref()

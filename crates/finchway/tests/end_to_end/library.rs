@@ -23,8 +23,8 @@ use tokio::{
 
 use crate::support::*;
 
-/// Runs `test` with a ready client of `testnet`, whose endpoints are private.
-fn run_with_client(testnet: &Testnet, test: impl AsyncFnOnce(&ClientCore)) {
+/// Returns the settings of a client of `testnet`, whose endpoints are private.
+pub fn create_client_settings(testnet: &Testnet) -> ClientSettings {
     let authorities = testnet
         .manifest
         .authorities
@@ -43,12 +43,16 @@ fn run_with_client(testnet: &Testnet, test: impl AsyncFnOnce(&ClientCore)) {
             identity: entry.identity,
             allow_any_program: false,
         });
-    let settings = ClientSettings {
+    ClientSettings {
         directory: DirectorySettings::new(authorities.collect(), true),
         paths: Default::default(),
         endpoints: endpoints.collect(),
         data_path: Default::default(),
-    };
+    }
+}
+
+fn run_with_client(testnet: &Testnet, test: impl AsyncFnOnce(&ClientCore)) {
+    let settings = create_client_settings(testnet);
     let data_directory = DataDirectory::open(testnet.directory.path().join("library")).unwrap();
     let run_test = async {
         let client = ClientCore::start(&settings, Arc::new(data_directory)).unwrap();

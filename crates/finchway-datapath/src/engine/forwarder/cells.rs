@@ -123,7 +123,8 @@ impl Forwarder {
             return Ok(true);
         };
         let mut batch = CellBatch::new(cells, true, context.now)?;
-        if channel.is_inbound {
+        // A relay's outbound channel has no layer, and neither has a gateway's toward the client.
+        if !channel.onion.is_empty() {
             for cell in batch.iter_mut() {
                 channel.onion.open_cell(cell)?;
             }
@@ -137,6 +138,11 @@ impl Forwarder {
         key: ChannelKey,
         cell: &'a mut [u8],
     ) -> Result<&'a [u8], ProtocolError> {
-        self.channels[key].onion.open_cell(cell)
+        let channel = &mut self.channels[key];
+        // This cell answers the last one that the node has sent without the layer, so none is queued.
+        if let Some(keys) = (channel.get_multiplexer()).and_then(|end| end.take_far_end_keys()) {
+            channel.onion.add_far_end_layer(&keys);
+        }
+        channel.onion.open_cell(cell)
     }
 }

@@ -28,6 +28,7 @@ use crate::{
     engine::{context::Context, links::Links},
     history::{ChannelName, Direction, Event},
     memory::Permit,
+    stream::token_scope::TokenScope,
     table::{Address, ChannelKey, LinkKey},
 };
 
@@ -86,6 +87,32 @@ impl Forwarder {
             multiplexer.record_handshake(context.now);
         }
         context.statistics.circuit_count += 1;
+        self.send_created(key, reply, links, context);
+    }
+
+    /// Both channels are inbound, so neither passes on reports, announcements or activations.
+    pub fn join_listener(
+        &mut self,
+        key: ChannelKey,
+        listener: Address,
+        reply: HandshakeReply,
+        links: &mut Links,
+        context: &mut Context,
+    ) {
+        if self.channels.get(key).is_some() {
+            self.send_created(key, reply, links, context);
+        }
+        self.join_outbound_channel(key, listener, None, links, context);
+    }
+
+    fn send_created(
+        &mut self,
+        key: ChannelKey,
+        reply: HandshakeReply,
+        links: &mut Links,
+        context: &mut Context,
+    ) {
+        let channel = &self.channels[key];
         context.history.record_event(|| Event::Created {
             channel: channel.name,
             direction: Direction::Sent,
@@ -154,19 +181,21 @@ impl Forwarder {
         );
     }
 
-    pub fn become_far_end(&mut self, key: ChannelKey, keys: &HopKeys, context: &mut Context) {
-        let Some(channel) = self.channels.get_mut(key) else {
-            return;
-        };
-        let Some(multiplexer) = channel.get_multiplexer() else {
+    pub fn become_far_end(
+        &mut self,
+        key: ChannelKey,
+        keys: HopKeys,
+        scope: TokenScope,
+        context: &mut Context,
+    ) {
+        let Some(multiplexer) = self.get_multiplexer(key) else {
             return;
         };
         assert!(
             multiplexer.streams.is_empty(),
             "a circuit with streams cannot change its side"
         );
-        *multiplexer = Multiplexer::new(false, context.now);
-        channel.onion.add_far_end_layer(keys);
+        *multiplexer = Multiplexer::for_service(keys, scope, context.now);
     }
 
     /// The join continues on the worker of `inbound`. A later teardown takes
@@ -175,7 +204,7 @@ impl Forwarder {
         &mut self,
         key: ChannelKey,
         inbound: Address,
-        reply: HandshakeReply,
+        reply: Option<HandshakeReply>,
         links: &mut Links,
         context: &mut Context,
     ) {
@@ -205,7 +234,7 @@ impl Forwarder {
         &mut self,
         key: ChannelKey,
         outbound: Option<(Address, ChannelName)>,
-        reply: HandshakeReply,
+        reply: Option<HandshakeReply>,
         links: &mut Links,
         context: &mut Context,
     ) {
@@ -224,7 +253,9 @@ impl Forwarder {
                 WorkerCommand::AssignClient(outbound.key, client),
             );
         }
-        self.send_control_message(key, ControlMessage::Extended(reply), context);
+        if let Some(reply) = reply {
+            self.send_control_message(key, ControlMessage::Extended(reply), context);
+        }
     }
 
     pub fn send_control_message(

@@ -315,7 +315,10 @@ impl Sessions {
         let Some(circuit) = self.get_circuit_token(key, forwarder) else {
             return;
         };
-        let standby = context.shared.standbys.lock().remove(&circuit);
+        let standby = forwarder.get_multiplexer(key).and_then(|end| {
+            let token = CircuitToken(end.token_scope.convert_token(circuit.0));
+            context.shared.standbys.lock().remove(&token)
+        });
         if let (Some(standby), Some(monitor)) = (standby, forwarder.get_monitor(key)) {
             let request = MoveRequest {
                 circuit,

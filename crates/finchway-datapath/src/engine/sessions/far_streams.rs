@@ -22,6 +22,7 @@ use crate::{
         ending::EndingEvent,
         far_end::FarEnd,
         state::{Side, StreamState},
+        token_scope::TokenScope,
     },
     table::{Address, ChannelKey, StreamKey},
 };
@@ -49,17 +50,19 @@ impl Sessions {
     pub(super) fn handle_open(
         &mut self,
         channel: ChannelKey,
-        open: IncomingOpen,
+        mut open: IncomingOpen,
         forwarder: &mut Forwarder,
         context: &mut Context,
     ) -> Result<(), ProtocolError> {
-        let (id, request) = (open.id, &open.request);
         if !forwarder[channel].allows_streams() {
             return Err(ProtocolError::Unexpected("a stream at this position"));
         }
         let Some(multiplexer) = forwarder.get_multiplexer(channel) else {
             return Ok(());
         };
+        let scope = multiplexer.token_scope;
+        open.request.token.0 = scope.convert_token(open.request.token.0);
+        let (id, request) = (open.id, &open.request);
         multiplexer.check_vacancy(id)?;
         let round_trip = Duration::from_millis(request.round_trip_ms.into());
         multiplexer.monitor.prober.assume_round_trip(round_trip);
@@ -79,7 +82,14 @@ impl Sessions {
             }
             drop(registry);
             if is_new {
-                return self.create_far_stream(channel, &open, target.clone(), forwarder, context);
+                return self.create_far_stream(
+                    channel,
+                    &open,
+                    target.clone(),
+                    scope,
+                    forwarder,
+                    context,
+                );
             }
         }
         if request.epoch > 0
@@ -102,11 +112,13 @@ impl Sessions {
         channel: ChannelKey,
         open: &IncomingOpen,
         target: Target,
+        scope: TokenScope,
         forwarder: &mut Forwarder,
         context: &mut Context,
     ) -> Result<(), ProtocolError> {
         let request = &open.request;
-        let far_end = FarEnd::new(request.epoch);
+        let mut far_end = FarEnd::new(request.epoch);
+        far_end.token_scope = scope;
         let mut stream = StreamState::new(request.token, Side::Far(far_end), context.now);
         stream.epoch = request.epoch;
         let key = self

@@ -5,6 +5,7 @@ use finchway_protocol::{
     cell::{Cell, CellSize},
     frame::Demand,
     message::{CellContent, ControlMessage, MIN_FREE_LENGTH, Message, StreamId, StreamMessage},
+    onion::CircuitToken,
     reason::ResetReason,
 };
 
@@ -158,10 +159,7 @@ impl Sessions {
         match message {
             Message::Control(message) => {
                 if is_client {
-                    multiplexer.input_filter.check_control_message()?;
-                    let is_extended = matches!(message, ControlMessage::Extended(_));
-                    multiplexer.monitor.is_extending &= is_extended;
-                    multiplexer.early_cells = is_extended.then(Vec::new);
+                    multiplexer.check_answer(&message, now + context.suspended_duration)?;
                 } else if let ControlMessage::Extend { .. } = message {
                     multiplexer.monitor.record_extend_request();
                 }
@@ -209,6 +207,7 @@ impl Sessions {
                 delay_micros,
             } => self.handle_receipt(key, probe_count, delay_micros, forwarder, context)?,
             Message::Protect(token) if !is_client => {
+                let token = CircuitToken(multiplexer.token_scope.convert_token(token.0));
                 self.handle_protect(key, token, forwarder, context)
             }
             Message::MoveRequest(request) if is_client => {

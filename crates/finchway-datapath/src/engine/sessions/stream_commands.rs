@@ -6,7 +6,7 @@ use super::Sessions;
 use crate::{
     command::{StreamAction, StreamCommand, WorkerCommand},
     engine::{context::Context, forwarder::Forwarder},
-    stream::{connection::Connection, registry::Location},
+    stream::{connection::Connection, registry::Location, state::Side},
     table::StreamKey,
 };
 
@@ -70,6 +70,14 @@ impl Sessions {
                 context,
             ),
             StreamCommand::Wake => self.wake_stream(key, forwarder, context),
+            StreamCommand::ReplyEarly => {
+                let stream = &mut *self.streams[key];
+                if let (Side::Client(client), Some(connection)) =
+                    (&mut stream.side, &mut stream.connection)
+                {
+                    client.reply_early(connection);
+                }
+            }
             StreamCommand::Fail(reason) => self.fail_stream(key, reason, forwarder, context),
             StreamCommand::Abandon => self.abandon_stream(key, forwarder, context),
             StreamCommand::StopReceiving { is_orderly } => {

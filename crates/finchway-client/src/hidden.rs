@@ -1,0 +1,189 @@
+//! Hidden services: publishing one, and reaching one by its name.
+//!
+//! ```text
+//! client - guard - vanguard - third hop - gateway - vanguard - guard - service
+//! ```
+//!
+//! These circuits share only the links to guards with the pool. A service can make any relay near it
+//! appear to fail, so their failures must not influence the paths of other streams.
+
+mod builder;
+mod choices;
+mod client_routes;
+mod descriptor_stream;
+mod service;
+mod session;
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use finchway_directory::{NetworkView, RelayRecord, hidden::ServiceName};
+use finchway_protocol::{
+    handshake::{OnionKey, OnionPublicKey},
+    identity::Identity,
+    message::Target,
+};
+use finchway_storage::{DataDirectory, StorageError};
+use finchway_transport::Stream;
+use parking_lot::Mutex;
+
+pub use self::service::{
+    RESERVE_GUARD_DELAY, Service, ServiceError, ServiceOptions, ServiceStatus,
+};
+use self::{
+    choices::ChoiceStore,
+    client_routes::{ClientPath, Spares},
+    service::ServiceState,
+    session::Session,
+};
+use crate::{
+    backoff::add_jitter,
+    driver::{Driver, MessageSender, StreamTask},
+    error::StreamError,
+    options::NameAccess,
+    pool::IsolationKey,
+    services::ClientServices,
+    settings::PathSettings,
+    status::GuardStatus,
+    tasks::TaskGroup,
+};
+
+/// The guards that the circuits of hidden services use while either works.
+const GUARD_COUNT: usize = 2;
+
+/// Only streams that agree in all three share a descriptor and circuits.
+type SessionKey = (IsolationKey, ServiceName, Option<OnionPublicKey>);
+
+struct ClientKey {
+    key: OnionKey,
+    allow_any_program: bool,
+}
+
+/// What a client's hidden services and its sessions with other services share.
+pub struct HiddenNode {
+    shared: ClientServices,
+    driver: Arc<Driver>,
+    tasks: TaskGroup,
+    settings: Mutex<PathSettings>,
+    choices: ChoiceStore,
+    spares: Spares,
+    paths: Mutex<HashMap<IsolationKey, Weak<ClientPath>>>,
+    sessions: Mutex<HashMap<SessionKey, MessageSender>>,
+    client_keys: Mutex<HashMap<ServiceName, ClientKey>>,
+    services: Mutex<Vec<Arc<ServiceState>>>,
+}
+
+impl HiddenNode {
+    pub fn new(
+        shared: ClientServices,
+        driver: Arc<Driver>,
+        tasks: TaskGroup,
+        settings: PathSettings,
+        data_directory: Option<Arc<DataDirectory>>,
+    ) -> Result<Arc<Self>, StorageError> {
+        Ok(Arc::new(Self {
+            shared,
+            driver,
+            tasks,
+            settings: Mutex::new(settings),
+            choices: ChoiceStore::load(data_directory)?,
+            spares: Spares::default(),
+            paths: Mutex::default(),
+            sessions: Mutex::default(),
+            client_keys: Mutex::default(),
+            services: Mutex::default(),
+        }))
+    }
+
+    /// Hands `stream` to the session of `key` with `name`, which keeps it attached to a working circuit.
+    pub fn add_stream(
+        self: &Arc<Self>,
+        stream: Stream,
+        target: Target,
+        key: IsolationKey,
+        name: ServiceName,
+        access: NameAccess,
+    ) -> StreamTask {
+        // Neither the reply to a web page nor its duration may show that the client has a key.
+        let client_key = (self.client_keys.lock().get(&name))
+            .filter(|entry| entry.allow_any_program || access == NameAccess::Private)
+            .map(|entry| entry.key.clone());
+        let key = (key, name, client_key.as_ref().map(OnionKey::get_public_key));
+        let mut sessions = self.sessions.lock();
+        let sender =
+            (sessions.entry(key.clone())).or_insert_with(|| Session::start(self, key, client_key));
+        self.driver.register_stream(stream, target, sender).1
+    }
+
+    pub fn set_client_key(&self, name: ServiceName, key: OnionKey, allow_any_program: bool) {
+        self.client_keys.lock().insert(
+            name,
+            ClientKey {
+                key,
+                allow_any_program,
+            },
+        );
+    }
+
+    /// Applies to the circuits that are built from now on.
+    pub fn reload(&self, settings: PathSettings) {
+        *self.settings.lock() = settings;
+        self.spares.clear();
+    }
+
+    /// Returns the current view, if hidden services can work in it.
+    fn get_view(&self) -> Result<Arc<NetworkView>, StreamError> {
+        let view = self.shared.subscriber.get_view();
+        if !view.is_usable() {
+            return Err(StreamError::NoDirectory);
+        }
+        let is_supported = view.supports_hidden_services();
+        is_supported
+            .then_some(view)
+            .ok_or(StreamError::ServicesUnsupported)
+    }
+
+    /// Returns the preferred guards, whether or not they are listed, and the others in their order.
+    fn list_guards(&self) -> (Vec<GuardStatus>, Vec<GuardStatus>) {
+        let mut guards = self.driver.inspect_pool(|pool| pool.list_guards());
+        let count = match self.settings.lock().guards.len() {
+            0 => GUARD_COUNT,
+            count => count.min(GUARD_COUNT),
+        };
+        let reserves = guards.split_off(count.min(guards.len()));
+        (guards, reserves)
+    }
+
+    fn is_excluded(&self, relay: &Identity) -> bool {
+        self.settings.lock().excluded_relays.contains(relay)
+    }
+
+    /// A vanguard is a middle, so `middles` restricts it.
+    fn allows_vanguard(&self, relay: &RelayRecord) -> bool {
+        let is_named = {
+            let middles = &self.settings.lock().middles;
+            middles.is_empty() || middles.contains(&relay.identity)
+        };
+        is_named && !self.is_excluded(&relay.identity)
+    }
+
+    /// Every relay that can be a store can also extend a circuit to one.
+    fn allows_third_hop(&self, relay: &RelayRecord) -> bool {
+        relay.roles.middle && relay.is_store() && !self.is_excluded(&relay.identity)
+    }
+}
+
+/// Returns a delay that doubles from `initial` with each failure up to `maximum`, with jitter.
+fn compute_retry_delay(failure_count: u32, initial: Duration, maximum: Duration) -> Duration {
+    let factor = 2u32.saturating_pow(failure_count.saturating_sub(1));
+    add_jitter(initial.saturating_mul(factor).min(maximum))
+}
+
+/// Returns whether `second` may follow `first`. Rules about families and subnets would let anybody
+/// infer a node's guards from the relays that it avoids.
+fn can_link(first: &RelayRecord, second: &RelayRecord) -> bool {
+    first.identity != second.identity && second.find_address_from(first).is_some()
+}

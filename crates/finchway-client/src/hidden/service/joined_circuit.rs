@@ -1,0 +1,105 @@
+//! Serves the client of one circuit that a gateway has joined.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use finchway_protocol::{
+    handshake::OnionPublicKey,
+    message::ControlMessage,
+    service::{GatewayEntry, compute_gateway_update_limit},
+};
+use finchway_transport::{Circuit, CircuitEvent};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::{RESET_DELIVERY_DELAY, ServiceState};
+use crate::hidden::HiddenNode;
+
+/// For the client's first message, and for the streams of one that is not authorized.
+const AUTHORIZATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a circuit outlasts its gateway's entry. Its client moves the streams meanwhile.
+const RETIRED_GATEWAY_TIMEOUT: Duration = Duration::from_mins(10);
+/// The interval at which a list of gateways that exceeds its allowance is reconsidered.
+const UPDATE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+pub struct JoinedCircuit {
+    pub node: Arc<HiddenNode>,
+    pub state: Arc<ServiceState>,
+    pub circuit: Arc<Circuit>,
+    pub entry: GatewayEntry,
+    pub transcript_hash: [u8; 32],
+    pub _permit: Arc<()>,
+}
+
+impl JoinedCircuit {
+    pub async fn serve_client(self) {
+        let serve = async {
+            let client = self.receive_client().await?;
+            tokio::select! {
+                () = self.answer_streams(client) => {}
+                () = self.announce_gateways(client) => {}
+                // No announcement crosses the gateway, so the client learns of it by the teardown.
+                Some(_) = self.circuit.wait_draining() => {}
+            }
+            Some(())
+        };
+        let is_withdrawn = self.state.stop.run_until_cancelled(serve).await.is_none();
+        // While the circuit stays, its client sends new streams here and not to the next instance.
+        if is_withdrawn && self.state.has_resets_to_deliver.load(Ordering::SeqCst) {
+            sleep(RESET_DELIVERY_DELAY).await;
+        }
+        self.circuit.close();
+    }
+
+    /// Returns the key that the client has proved, if any, or `None` if its first message is invalid.
+    async fn receive_client(&self) -> Option<Option<OnionPublicKey>> {
+        let event = timeout(AUTHORIZATION_TIMEOUT, self.circuit.receive_event()).await;
+        let Ok(Ok(CircuitEvent::Message(ControlMessage::Authorize(proof)))) = event else {
+            return None;
+        };
+        let proof =
+            proof.filter(|proof| proof.is_valid(&self.state.instance_key, &self.transcript_hash));
+        Some(proof.map(|proof| proof.client_key))
+    }
+
+    async fn answer_streams(&self, client: Option<OnionPublicKey>) {
+        while let Ok(CircuitEvent::StreamRequested(stream)) = self.circuit.receive_event().await {
+            self.state.open_stream(&self.node, stream, client);
+        }
+    }
+
+    /// Returns when the circuit has outlasted its entry, or its client's authorization.
+    async fn announce_gateways(&self, client: Option<OnionPublicKey>) {
+        let mut gateways = self.state.gateways.subscribe();
+        let mut authorized_clients = self.state.authorized_clients.subscribe();
+        let (start_time, mut sent_entries, mut sent_count) = (Instant::now(), Vec::new(), 0);
+        let mut deadline = None;
+        loop {
+            // The entries are read first, so that a revoked client never gets those that follow its revocation.
+            let entries = gateways.borrow_and_update().entries.clone();
+            if !self.state.is_authorized(client.as_ref()) {
+                return sleep(AUTHORIZATION_TIMEOUT).await;
+            }
+            if !entries.contains(&self.entry) {
+                deadline.get_or_insert(Instant::now() + RETIRED_GATEWAY_TIMEOUT);
+            }
+            if entries != sent_entries
+                && sent_count < compute_gateway_update_limit(start_time.elapsed())
+            {
+                let list = entries
+                    .clone()
+                    .try_into()
+                    .expect("a service has four gateways");
+                self.circuit.send_message(ControlMessage::Gateways(list));
+                (sent_entries, sent_count) = (entries.clone(), sent_count + 1);
+            }
+            tokio::select! {
+                _ = gateways.changed() => {}
+                _ = authorized_clients.changed() => {}
+                () = sleep(UPDATE_RETRY_INTERVAL), if entries != sent_entries => {}
+                () = sleep_until(deadline.unwrap_or(start_time)), if deadline.is_some() => return,
+            }
+        }
+    }
+}

@@ -1,0 +1,346 @@
+//! Keeps a service's descriptor at its stores.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use finchway_directory::{
+    NetworkView,
+    hidden::{Day, DescriptorContents, ServiceDescriptor},
+};
+use finchway_protocol::{
+    frame::CircuitPurpose, handshake::OnionPublicKey, identity::Identity, service::GatewayEntry,
+};
+use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use rand::{RngExt, seq::SliceRandom};
+use tokio::time::{Instant, sleep};
+
+use super::{ServiceState, listeners::RouteHealth};
+use crate::{
+    error::StreamError,
+    hidden::{
+        HiddenNode,
+        builder::{HopFailure, ShortRoute},
+        can_link, compute_retry_delay,
+    },
+    random::create_rng,
+    route::Relay,
+};
+
+const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// A store keeps a descriptor for three hours.
+const REFRESH_INTERVAL: std::ops::Range<Duration> =
+    Duration::from_mins(60)..Duration::from_mins(90);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// After a restart, the stores may hold this many different revisions of the previous run. Further
+/// conflicts come from another host, with which a race of revisions would never end.
+const MAX_EXPECTED_CONFLICTS: u32 = 3;
+const CONFLICT_DELAY: Duration = Duration::from_mins(5);
+
+pub struct UploadRoute {
+    pub group: usize,
+    pub relays: ShortRoute,
+    pub health: RouteHealth,
+}
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Publication {
+    /// The entries that today's stores give to clients.
+    pub entries: Vec<GatewayEntry>,
+    pub problem: Option<String>,
+}
+
+/// The descriptor of one day.
+struct Edition {
+    descriptor: Option<Arc<ServiceDescriptor>>,
+    /// The highest revision that this service or a store has had.
+    revision: u64,
+    /// When the next revision is due.
+    seal_time: Instant,
+    /// The directory's time by which it is due too. Unlike the clock, that advances during a suspend.
+    refresh_deadline: u64,
+    stores: HashMap<Identity, StoreState>,
+    /// The stores according to `store_view`. Selecting them costs a hash for every guard.
+    store_list: Vec<Identity>,
+    store_view: Weak<NetworkView>,
+    conflict_count: u32,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum StoreState {
+    Uploading {
+        failure_count: u32,
+    },
+    Failed {
+        failure_count: u32,
+        retry_time: Instant,
+    },
+    Confirmed,
+}
+
+struct UploadResult {
+    day: Day,
+    store: Identity,
+    descriptor: Arc<ServiceDescriptor>,
+    answer: Result<Option<ServiceDescriptor>, HopFailure>,
+}
+
+pub struct Publisher {
+    node: Arc<HiddenNode>,
+    state: Arc<ServiceState>,
+    entries: Vec<GatewayEntry>,
+    authorized_clients: Option<Vec<OnionPublicKey>>,
+    editions: HashMap<Day, Edition>,
+    uploads: FuturesUnordered<BoxFuture<'static, UploadResult>>,
+    latest_failure: Option<String>,
+}
+
+impl Publisher {
+    pub fn new(node: &Arc<HiddenNode>, state: &Arc<ServiceState>) -> Self {
+        Self {
+            node: node.clone(),
+            state: state.clone(),
+            entries: Vec::new(),
+            authorized_clients: None,
+            editions: HashMap::new(),
+            uploads: FuturesUnordered::new(),
+            latest_failure: None,
+        }
+    }
+
+    pub async fn keep_published(mut self) {
+        let mut gateways = self.state.gateways.subscribe();
+        loop {
+            let current = gateways.borrow_and_update().clone();
+            if (&current.entries, &current.authorized_clients)
+                != (&self.entries, &self.authorized_clients)
+            {
+                (self.entries, self.authorized_clients) =
+                    (current.entries, current.authorized_clients);
+                let editions = self.editions.values_mut();
+                for edition in editions.filter(|edition| edition.descriptor.is_some()) {
+                    edition.seal_time = Instant::now();
+                }
+            }
+            if let Ok(view) = self.node.get_view()
+                && !self.entries.is_empty()
+            {
+                self.update_editions(&view);
+                self.report_publication(view.get_day());
+            }
+            tokio::select! {
+                Some(result) = self.uploads.next() => self.handle_result(result),
+                _ = gateways.changed() => {}
+                () = sleep(UPDATE_INTERVAL) => {}
+            }
+        }
+    }
+
+    fn update_editions(&mut self, view: &Arc<NetworkView>) {
+        let (days, today, now) = (view.get_upload_days(), view.get_day(), Instant::now());
+        // The first upload for an adjacent day is delayed, or a store could link a service's blinded keys
+        // by their times. It must still precede midnight, when clients with later lists start to ask.
+        let day_seconds = view.get_day_length().as_secs();
+        let elapsed_seconds = view.get_time() % day_seconds;
+        let max_delay = Duration::from_secs(elapsed_seconds.min(day_seconds - elapsed_seconds) / 2);
+        self.editions.retain(|day, _| days.contains(day));
+        for day in days {
+            let edition = self.editions.entry(day).or_insert_with(|| Edition {
+                descriptor: None,
+                revision: 0,
+                refresh_deadline: u64::MAX,
+                seal_time: now + max_delay.mul_f64(create_rng().random()),
+                stores: HashMap::new(),
+                store_list: Vec::new(),
+                store_view: Weak::new(),
+                conflict_count: 0,
+            });
+            if edition.seal_time <= now
+                || edition.refresh_deadline <= view.get_time()
+                || (day == today && edition.descriptor.is_none())
+            {
+                edition.revision = edition.revision.saturating_add(1);
+                let contents = DescriptorContents {
+                    instance_key: self.state.instance_key.get_public_key(),
+                    entries: self.entries.clone(),
+                };
+                let clients = self.authorized_clients.as_deref();
+                let descriptor = ServiceDescriptor::seal(
+                    &self.state.key,
+                    day,
+                    edition.revision,
+                    &contents,
+                    clients,
+                );
+                edition.descriptor = Some(Arc::new(
+                    descriptor.expect("the entries and the clients are within their limits"),
+                ));
+                edition.seal_time = now + create_rng().random_range(REFRESH_INTERVAL);
+                edition.refresh_deadline = view.get_time() + REFRESH_INTERVAL.end.as_secs();
+                edition.stores.clear();
+            }
+            let Some(descriptor) = &edition.descriptor else {
+                continue;
+            };
+            if !edition.store_view.ptr_eq(&Arc::downgrade(view)) {
+                edition.store_view = Arc::downgrade(view);
+                edition.store_list = view
+                    .select_stores(day, &self.state.key.get_name().blind(day))
+                    .concat();
+            }
+            let stores = &edition.store_list;
+            edition.stores.retain(|store, _| stores.contains(store));
+            let stores = stores.iter().filter(|store| !self.node.is_excluded(store));
+            for store in stores.filter_map(|store| view.get_relay(store)) {
+                let failure_count = match edition.stores.get(&store.identity) {
+                    None => 0,
+                    Some(&StoreState::Failed {
+                        failure_count,
+                        retry_time,
+                    }) if retry_time <= now => failure_count,
+                    Some(_) => continue,
+                };
+                edition
+                    .stores
+                    .insert(store.identity, StoreState::Uploading { failure_count });
+                let upload = upload_descriptor(
+                    self.node.clone(),
+                    self.state.clone(),
+                    day,
+                    store.clone(),
+                    descriptor.clone(),
+                );
+                self.uploads.push(upload.boxed());
+            }
+        }
+    }
+
+    fn handle_result(&mut self, result: UploadResult) {
+        let Some(edition) = self.editions.get_mut(&result.day).filter(|edition| {
+            (edition.descriptor.as_ref())
+                .is_some_and(|descriptor| Arc::ptr_eq(descriptor, &result.descriptor))
+        }) else {
+            return;
+        };
+        let Some(state @ &mut StoreState::Uploading { .. }) = edition.stores.get_mut(&result.store)
+        else {
+            return;
+        };
+        let now = Instant::now();
+        self.latest_failure = Some(match result.answer {
+            Ok(Some(held)) if held.as_bytes() == result.descriptor.as_bytes() => {
+                return *state = StoreState::Confirmed;
+            }
+            Ok(Some(held)) if held.get_revision() >= result.descriptor.get_revision() => {
+                // Several stores report the same conflict, but only the first one advances `seal_time`.
+                let delay = match edition.conflict_count < MAX_EXPECTED_CONFLICTS {
+                    true => Duration::ZERO,
+                    false => CONFLICT_DELAY,
+                };
+                if now + delay < edition.seal_time {
+                    edition.seal_time = now + delay;
+                    edition.conflict_count += 1;
+                }
+                edition.revision = edition.revision.max(held.get_revision());
+                "a store holds another descriptor of this name".to_owned()
+            }
+            Ok(_) => "a store has rejected it".to_owned(),
+            Err(failure) => failure.describe(["a guard", "a vanguard", "an upload hop", "a store"]),
+        });
+        if let StoreState::Uploading { failure_count } = *state {
+            let failure_count = failure_count + 1;
+            let retry_time =
+                now + compute_retry_delay(failure_count, MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+            *state = StoreState::Failed {
+                failure_count,
+                retry_time,
+            };
+        }
+    }
+
+    /// A client asks every store before it gives up, so one suffices. The first report waits for most
+    /// of them, since each miss costs the client a round trip.
+    fn report_publication(&self, today: Day) {
+        let edition = &self.editions[&today];
+        let count_stores = |is_counted: fn(&StoreState) -> bool| {
+            edition
+                .stores
+                .values()
+                .filter(|state| is_counted(state))
+                .count()
+        };
+        let confirmed_count = count_stores(|state| *state == StoreState::Confirmed);
+        let untried_count =
+            count_stores(|state| *state == StoreState::Uploading { failure_count: 0 });
+        let store_count = edition.stores.len();
+        let mut publication = self.state.publication.borrow().clone();
+        if 2 * confirmed_count > store_count || untried_count == 0 {
+            publication.entries = match confirmed_count {
+                0 => Vec::new(),
+                _ => self.entries.clone(),
+            };
+        }
+        publication.problem = if edition.conflict_count > MAX_EXPECTED_CONFLICTS {
+            Some("another host publishes this name, so clients reach either of the two".to_owned())
+        } else if store_count == 0 {
+            Some(StreamError::NoStores.to_string())
+        } else {
+            let cause = self
+                .latest_failure
+                .as_ref()
+                .filter(|_| confirmed_count + untried_count == 0);
+            cause.map(|cause| format!("no store has accepted the descriptor: {cause}"))
+        };
+        self.state.publication.send_if_modified(|previous| {
+            if previous.entries.is_empty() && !publication.entries.is_empty() {
+                tracing::info!("a hidden service is published");
+            }
+            if let Some(problem) = &publication.problem
+                && publication.problem != previous.problem
+            {
+                tracing::warn!("a hidden service may be unreachable: {problem}");
+            }
+            std::mem::replace(previous, publication.clone()) != publication
+        });
+    }
+}
+
+async fn upload_descriptor(
+    node: Arc<HiddenNode>,
+    state: Arc<ServiceState>,
+    day: Day,
+    store: Relay,
+    descriptor: Arc<ServiceDescriptor>,
+) -> UploadResult {
+    let mut routes = state.upload_routes.lock().clone();
+    routes.shuffle(&mut create_rng());
+    let routes = routes
+        .into_iter()
+        .filter(|route| can_link(&route.relays[2], &store));
+    let route = routes.min_by_key(|route| route.health.get_failure().is_some());
+    let upload = async {
+        let route = route.ok_or(HopFailure::at(2))?;
+        let result = node
+            .build_circuit(
+                &route.relays,
+                CircuitPurpose::Normal,
+                CircuitPurpose::Service,
+            )
+            .await;
+        route
+            .health
+            .record_result(result.as_ref().map(drop).map_err(|failure| *failure));
+        let (hops, key) = ([&route.relays[2], &store], state.key.get_name().blind(day));
+        node.exchange_descriptor(result?, hops, &key, Some(&descriptor))
+            .await
+    };
+    UploadResult {
+        answer: upload.await,
+        day,
+        store: store.identity,
+        descriptor,
+    }
+}

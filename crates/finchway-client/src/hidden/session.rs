@@ -1,0 +1,616 @@
+//! A client's session with one hidden service: keeps its streams attached to working circuits.
+//!
+//! A stream's far end is an *instance*: one run of the service on one host. Another instance does not
+//! know the stream, and could run its request again, so a stream never moves between instances.
+
+mod fetch;
+mod instance;
+mod join;
+mod lane;
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
+};
+
+use finchway_directory::hidden::{DescriptorContents, ServiceName};
+use finchway_protocol::{
+    frame::CircuitPurpose,
+    handshake::{OnionKey, OnionPublicKey},
+    hop::HopRole,
+    identity::Identity,
+    reason::ResetReason,
+};
+use finchway_transport::{MAX_STREAMS_PER_CIRCUIT, StreamEvent};
+use tokio::{
+    sync::mpsc::{self, UnboundedReceiver, UnboundedSender},
+    time::{Instant, sleep_until},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::{
+    instance::Instance,
+    join::{CircuitUpdate, JoinTask},
+    lane::{Lane, LaneCircuit},
+};
+use super::{
+    HiddenNode, SessionKey,
+    builder::HopFailure,
+    client_routes::{Avoidance, ClientPath, list_identities},
+    compute_retry_delay,
+};
+use crate::{
+    driver::{Message, MessageSender, StreamCommand},
+    error::StreamError,
+    pool::{Event, StreamId},
+};
+
+/// How long a request waits for a circuit, and then for the service's answer.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
+/// A service keeps a detached stream for as long.
+const RESUME_TIMEOUT: Duration = Duration::from_mins(15);
+/// How long a session without streams keeps the descriptor.
+const IDLE_TIMEOUT: Duration = Duration::from_mins(10);
+/// How long new routes avoid a relay at which one of this session's circuits has failed.
+const FAILURE_MEMORY: Duration = Duration::from_secs(5);
+/// The delays between fetches while no gateway leads to the service.
+const MIN_FETCH_DELAY: Duration = Duration::from_millis(250);
+const MAX_FETCH_DELAY: Duration = Duration::from_secs(15);
+/// A request fails early once this many fetches have found nothing new. One store may be outdated.
+const MIN_FUTILE_FETCH_COUNT: u32 = 2;
+/// Leaves room on a circuit for the streams of another lane that has lost its own.
+const MAX_LANE_STREAMS: usize = MAX_STREAMS_PER_CIRCUIT / 2;
+const MAX_BATCH_SIZE: usize = 256;
+
+type LaneId = u64;
+type CircuitId = u64;
+type Task = AbortOnDropHandle<Option<()>>;
+
+enum Update {
+    Fetched(Result<DescriptorContents, StreamError>),
+    Circuit(LaneId, CircuitId, CircuitUpdate),
+}
+
+struct SessionStream {
+    commands: UnboundedSender<StreamCommand>,
+    lane_id: Option<LaneId>,
+    circuit_id: Option<CircuitId>,
+    attach_count: u32,
+    /// The instance that may have the stream.
+    instance: Option<OnionPublicKey>,
+    is_bulk: bool,
+    /// The stream has opened or sent data, so it waits for its instance as long as that keeps it.
+    may_resume: bool,
+    /// `None` while the service has confirmed the stream's attachment.
+    waiting_since: Option<Instant>,
+    /// The fetches since the request that have found no new gateway.
+    futile_fetch_count: u32,
+}
+
+/// The time of one update, and the earliest later one at which a condition changes.
+struct Clock {
+    now: Instant,
+    next_time: Instant,
+}
+
+impl Clock {
+    /// Schedules another update for `time`, if that is in the future.
+    fn has_reached(&mut self, time: Instant) -> bool {
+        if time > self.now {
+            self.next_time = self.next_time.min(time);
+        }
+        time <= self.now
+    }
+}
+
+pub struct Session {
+    node: Arc<HiddenNode>,
+    path: Arc<ClientPath>,
+    name: ServiceName,
+    client_key: Option<OnionKey>,
+    updates: UnboundedSender<Update>,
+    streams: BTreeMap<StreamId, SessionStream>,
+    lanes: BTreeMap<LaneId, Lane>,
+    instances: HashMap<OnionPublicKey, Instance>,
+    /// The instance of the latest descriptor, to which new streams go.
+    current_instance: Option<OnionPublicKey>,
+    failed_relays: HashMap<Identity, Instant>,
+    fetch_task: Option<Task>,
+    /// The fetches since the latest join.
+    fetch_count: u32,
+    next_fetch_time: Instant,
+    /// Why the latest attempt has failed.
+    obstacle: StreamError,
+    next_id: u64,
+    last_stream_time: Instant,
+}
+
+impl Session {
+    /// Returns the channel for the session's streams. The session removes it from `node` when it ends.
+    pub fn start(
+        node: &Arc<HiddenNode>,
+        key: SessionKey,
+        client_key: Option<OnionKey>,
+    ) -> MessageSender {
+        let (sender, messages) = mpsc::unbounded_channel();
+        let (update_sender, updates) = mpsc::unbounded_channel();
+        let session = Self {
+            node: node.clone(),
+            path: node.obtain_path(key.0.clone()),
+            name: key.1,
+            client_key,
+            updates: update_sender,
+            streams: BTreeMap::new(),
+            lanes: BTreeMap::new(),
+            instances: HashMap::new(),
+            current_instance: None,
+            failed_relays: HashMap::new(),
+            fetch_task: None,
+            fetch_count: 0,
+            next_fetch_time: Instant::now(),
+            obstacle: StreamError::Unreachable {
+                role: HopRole::GatewayOrStore,
+            },
+            next_id: 0,
+            last_stream_time: Instant::now(),
+        };
+        node.tasks.spawn_task(session.run(key, messages, updates));
+        MessageSender(sender)
+    }
+
+    async fn run(
+        mut self,
+        key: SessionKey,
+        mut messages: UnboundedReceiver<Message>,
+        mut updates: UnboundedReceiver<Update>,
+    ) {
+        let (mut batch, mut next_time) = (Vec::new(), Instant::now());
+        loop {
+            tokio::select! {
+                biased;
+                Some(update) = updates.recv() => self.handle_update(update),
+                _ = messages.recv_many(&mut batch, MAX_BATCH_SIZE) => {
+                    batch.drain(..).for_each(|message| self.handle_message(message));
+                }
+                () = sleep_until(next_time) => {}
+            }
+            let now = Instant::now();
+            let mut clock = Clock {
+                now,
+                next_time: now + IDLE_TIMEOUT,
+            };
+            self.update_streams(&mut clock);
+            self.update_lanes(&mut clock);
+            self.attach_streams();
+            self.update_fetch(&mut clock);
+            if self.streams.is_empty() && clock.has_reached(self.last_stream_time + IDLE_TIMEOUT) {
+                // A stream is registered under this lock.
+                let mut sessions = self.node.sessions.lock();
+                if messages.is_empty() {
+                    sessions.remove(&key);
+                    return;
+                }
+            }
+            next_time = clock.next_time;
+        }
+    }
+
+    fn handle_message(&mut self, message: Message) {
+        let now = Instant::now();
+        self.last_stream_time = now;
+        match message {
+            Message::StreamHandle(id, commands) => {
+                let stream = SessionStream {
+                    commands,
+                    lane_id: None,
+                    circuit_id: None,
+                    attach_count: 0,
+                    instance: None,
+                    is_bulk: false,
+                    may_resume: false,
+                    waiting_since: Some(now),
+                    futile_fetch_count: 0,
+                };
+                // A new request does not inherit the backoff of the failed ones before it.
+                if self.streams.is_empty() {
+                    (self.fetch_count, self.next_fetch_time) = (0, now);
+                    self.instances
+                        .values_mut()
+                        .for_each(Instance::forget_failures);
+                    self.lanes
+                        .values_mut()
+                        .for_each(|lane| lane.reset_backoff(now));
+                }
+                self.streams.insert(id, stream);
+            }
+            Message::Event(Event::Stream {
+                id,
+                attach_count,
+                event,
+            }) => self.handle_stream_event(id, attach_count, event, now),
+            _ => unreachable!("only streams have a session's channel"),
+        }
+    }
+
+    fn handle_stream_event(
+        &mut self,
+        id: StreamId,
+        attach_count: u32,
+        event: StreamEvent,
+        now: Instant,
+    ) {
+        let Some(stream) = self.streams.get_mut(&id) else {
+            return;
+        };
+        match event {
+            StreamEvent::Closed(result) | StreamEvent::Draining(result) => {
+                self.finish_stream(id, result.map_err(StreamError::from_service_reset));
+            }
+            StreamEvent::EarlyDataSent => stream.may_resume = true,
+            _ if attach_count != stream.attach_count => {}
+            StreamEvent::Opened => (stream.may_resume, stream.waiting_since) = (true, None),
+            StreamEvent::OpenFailed(ResetReason::Busy) => {
+                (stream.circuit_id, stream.instance, stream.may_resume) = (None, None, false);
+                self.obstacle = StreamError::ServiceFull;
+            }
+            StreamEvent::OpenFailed(reason) => {
+                self.finish_stream(id, Err(StreamError::from_service_reset(reason)));
+            }
+            StreamEvent::Detached { is_pinned, .. } => {
+                (stream.circuit_id, stream.may_resume) = (None, is_pinned);
+                stream.instance.take_if(|_| !is_pinned);
+                stream.waiting_since.get_or_insert(now);
+            }
+            StreamEvent::SustainedBulk => stream.is_bulk = true,
+            StreamEvent::LowRate => stream.is_bulk = false,
+            _ => {}
+        }
+    }
+
+    fn finish_stream(&mut self, id: StreamId, result: Result<(), StreamError>) {
+        if let Some(stream) = self.streams.remove(&id) {
+            let _ = stream.commands.send(StreamCommand::Finish(result));
+        }
+    }
+
+    fn handle_update(&mut self, update: Update) {
+        match update {
+            Update::Fetched(result) => self.handle_fetch_result(result),
+            Update::Circuit(lane_id, id, update) => self.handle_circuit_update(lane_id, id, update),
+        }
+    }
+
+    fn handle_fetch_result(&mut self, result: Result<DescriptorContents, StreamError>) {
+        self.fetch_task = None;
+        self.fetch_count += 1;
+        let delay = compute_retry_delay(self.fetch_count, MIN_FETCH_DELAY, MAX_FETCH_DELAY);
+        self.next_fetch_time = Instant::now() + delay;
+        match result {
+            Ok(contents) => {
+                self.current_instance = Some(contents.instance_key);
+                let instance = self.instances.entry(contents.instance_key).or_default();
+                let is_futile = !instance.set_entries(contents.entries);
+                for stream in self.streams.values_mut() {
+                    stream.futile_fetch_count =
+                        u32::from(is_futile) * (stream.futile_fetch_count + 1);
+                }
+            }
+            Err(error @ (StreamError::ServiceNotFound | StreamError::ServiceNotAuthorized)) => {
+                let requests = self
+                    .streams
+                    .iter()
+                    .filter(|(_, stream)| stream.instance.is_none());
+                for id in Vec::from_iter(requests.map(|(id, _)| *id)) {
+                    self.finish_stream(id, Err(error));
+                }
+            }
+            Err(error) => self.obstacle = error,
+        }
+    }
+
+    fn handle_circuit_update(&mut self, lane_id: LaneId, id: CircuitId, update: CircuitUpdate) {
+        let now = Instant::now();
+        let Some(lane) = self.lanes.get_mut(&lane_id) else {
+            return;
+        };
+        let instance = self.instances.entry(lane.instance).or_default();
+        let Some(circuit) = lane.get_circuit_mut(id) else {
+            return;
+        };
+        let (entry, route) = (circuit.entry, circuit.route.clone());
+        let failure = match update {
+            CircuitUpdate::Joined(handle) => {
+                instance.record_join(&entry);
+                self.fetch_count = 0;
+                return lane.record_join(id, handle, now);
+            }
+            CircuitUpdate::Health(health) => return circuit.health = health,
+            CircuitUpdate::Gateways(entries) => {
+                instance.set_entries(entries);
+                return;
+            }
+            CircuitUpdate::Draining { position } => {
+                circuit.is_obsolete = true;
+                HopFailure::at(position)
+            }
+            CircuitUpdate::JoinFailed(failure) => {
+                instance.record_failure(&entry, failure);
+                self.obstacle = describe_failure(failure);
+                lane.remove_circuit(id, now);
+                failure
+            }
+            CircuitUpdate::Closed(report) => {
+                lane.remove_circuit(id, now);
+                HopFailure::from_report(report)
+            }
+        };
+        self.failed_relays
+            .insert(route[failure.position.min(route.len() - 1)], now);
+    }
+
+    /// Fails the streams that cannot continue, and gives each other one a lane.
+    fn update_streams(&mut self, clock: &mut Clock) {
+        let mut stream_counts = HashMap::<_, usize>::new();
+        for lane_id in self.streams.values().filter_map(|stream| stream.lane_id) {
+            *stream_counts.entry(lane_id).or_default() += 1;
+        }
+        for id in Vec::from_iter(self.streams.keys().copied()) {
+            let stream = &self.streams[&id];
+            if let Err(error) = self.check_stream(stream, clock) {
+                self.finish_stream(id, Err(error));
+                continue;
+            }
+            let Some(instance) = stream.instance.or(self.current_instance) else {
+                continue;
+            };
+            let is_bulk = stream.is_bulk;
+            let is_suitable = |lane: &Lane| lane.instance == instance && lane.is_bulk == is_bulk;
+            if stream
+                .lane_id
+                .is_some_and(|lane_id| is_suitable(&self.lanes[&lane_id]))
+            {
+                continue;
+            }
+            let has_room = |lane_id| {
+                stream_counts
+                    .get(&lane_id)
+                    .is_none_or(|count| *count < MAX_LANE_STREAMS)
+            };
+            let lane_id = self.obtain_lane(instance, is_bulk, has_room, clock.now);
+            *stream_counts.entry(lane_id).or_default() += 1;
+            self.streams
+                .entry(id)
+                .and_modify(|stream| stream.lane_id = Some(lane_id));
+        }
+    }
+
+    fn check_stream(&self, stream: &SessionStream, clock: &mut Clock) -> Result<(), StreamError> {
+        let Some(waiting_since) = stream.waiting_since else {
+            return Ok(());
+        };
+        let key = stream.instance.or(self.current_instance);
+        if let Some(key) = key.filter(|key| self.has_lost_instance(key)) {
+            // Only a handshake shows that another instance runs. A store can return any old descriptor.
+            if self
+                .current_instance
+                .is_some_and(|current| self.has_circuit_to(&current))
+            {
+                return Err(StreamError::ServiceRestarted);
+            }
+            if stream.instance.is_none()
+                && stream.futile_fetch_count >= MIN_FUTILE_FETCH_COUNT
+                && self.instances[&key].is_unknown_to_gateways()
+            {
+                return Err(StreamError::ServiceStopped);
+            }
+        }
+        let timeout = if stream.may_resume {
+            RESUME_TIMEOUT
+        } else {
+            OPEN_TIMEOUT
+        };
+        match (
+            clock.has_reached(waiting_since + timeout),
+            stream.circuit_id,
+        ) {
+            (false, _) => Ok(()),
+            (true, Some(_)) => Err(StreamError::Timeout),
+            (true, None) => Err(self.obstacle),
+        }
+    }
+
+    fn has_circuit_to(&self, instance: &OnionPublicKey) -> bool {
+        (self.lanes.values()).any(|lane| lane.instance == *instance && lane.get_primary().is_some())
+    }
+
+    fn has_lost_instance(&self, key: &OnionPublicKey) -> bool {
+        self.instances[key].have_all_entries_failed() && !self.has_circuit_to(key)
+    }
+
+    fn obtain_lane(
+        &mut self,
+        instance: OnionPublicKey,
+        is_bulk: bool,
+        has_room: impl Fn(LaneId) -> bool,
+        now: Instant,
+    ) -> LaneId {
+        let mut lanes = self.lanes.iter();
+        let lane = lanes.find(|(id, lane)| {
+            lane.instance == instance && lane.is_bulk == is_bulk && has_room(**id)
+        });
+        if let Some((id, _)) = lane {
+            return *id;
+        }
+        self.next_id += 1;
+        self.lanes
+            .insert(self.next_id, Lane::new(instance, is_bulk, now));
+        self.next_id
+    }
+
+    fn update_lanes(&mut self, clock: &mut Clock) {
+        let mut needs_resume = HashMap::<_, bool>::new();
+        for stream in self.streams.values() {
+            if let Some(lane_id) = stream.lane_id {
+                *needs_resume.entry(lane_id).or_default() |=
+                    stream.may_resume && stream.circuit_id.is_none();
+            }
+        }
+        // The streams of a lost instance wait for a handshake with its successor.
+        let is_lost = |lane_id| self.has_lost_instance(&self.lanes[lane_id].instance);
+        if let Some(current) = self
+            .current_instance
+            .filter(|_| needs_resume.keys().any(is_lost))
+        {
+            let lane_id = self.obtain_lane(current, false, |_| true, clock.now);
+            needs_resume.entry(lane_id).or_default();
+        }
+        self.failed_relays
+            .retain(|_, time| clock.now - *time < FAILURE_MEMORY);
+        for lane_id in Vec::from_iter(self.lanes.keys().copied()) {
+            let mut lane = self.lanes.remove(&lane_id).expect("the lane exists");
+            if !lane.update_use(needs_resume.contains_key(&lane_id), clock) {
+                continue;
+            }
+            lane.update_circuits(&self.instances[&lane.instance]);
+            while lane.needs_build(clock) {
+                let purpose = match (lane.get_primary(), needs_resume[&lane_id]) {
+                    (Some(_), _) => CircuitPurpose::Standby,
+                    (None, true) => CircuitPurpose::Resume,
+                    (None, false) => CircuitPurpose::Normal,
+                };
+                if let Err(error) = self.start_join(lane_id, &mut lane, purpose, clock.now) {
+                    self.obstacle = error;
+                    lane.record_failure(clock.now);
+                }
+            }
+            self.lanes.insert(lane_id, lane);
+        }
+        self.instances.retain(|key, _| {
+            self.current_instance == Some(*key)
+                || self.lanes.values().any(|lane| lane.instance == *key)
+        });
+    }
+
+    fn start_join(
+        &mut self,
+        lane_id: LaneId,
+        lane: &mut Lane,
+        purpose: CircuitPurpose,
+        now: Instant,
+    ) -> Result<(), StreamError> {
+        let (node, view) = (&self.node, self.node.get_view()?);
+        let avoidance = Avoidance {
+            failed_relays: self.failed_relays.keys().copied().collect(),
+            routes: lane
+                .iter_avoided_circuits()
+                .map(|circuit| circuit.route.clone())
+                .collect(),
+        };
+        let groups = Vec::from_iter(
+            lane.iter_avoided_circuits()
+                .map(|circuit| circuit.entry.group),
+        );
+        let get_gateway = |identity: &Identity| {
+            let relay = view.get_relay(identity).filter(|relay| relay.is_gateway());
+            relay.filter(|_| !node.is_excluded(identity)).cloned()
+        };
+        let instance = self.instances.entry(lane.instance).or_default();
+        let selection = instance.select_entry(get_gateway, &avoidance, &groups, now);
+        let (entry, gateway) = selection.ok_or(StreamError::Unreachable {
+            role: HopRole::Gateway,
+        })?;
+        let route = node.select_client_route(&view, &self.path, &gateway, &avoidance)?;
+        let mut identities = list_identities(&route.relays);
+        identities.push(entry.gateway);
+        self.next_id += 1;
+        let (id, updates) = (self.next_id, self.updates.clone());
+        let task = JoinTask {
+            node: node.clone(),
+            name: self.name,
+            client_key: self.client_key.clone(),
+            instance: lane.instance,
+            entry,
+            gateway,
+        };
+        let report = move |update| drop(updates.send(Update::Circuit(lane_id, id, update)));
+        let task = node
+            .tasks
+            .spawn_task(task.run_circuit(route, purpose, report));
+        lane.add_circuit(LaneCircuit::new(
+            id,
+            entry,
+            identities,
+            AbortOnDropHandle::new(task),
+            now,
+        ));
+        Ok(())
+    }
+
+    /// A stream stays on its circuit until its lane has one. Without either, it borrows another lane's.
+    fn attach_streams(&mut self) {
+        for stream in self.streams.values_mut() {
+            let Some(lane) = stream.lane_id.map(|lane_id| &self.lanes[&lane_id]) else {
+                continue;
+            };
+            let borrow_circuit = || {
+                let lanes = self
+                    .lanes
+                    .values()
+                    .filter(|other| other.instance == lane.instance);
+                let mut circuits = lanes.filter_map(Lane::get_primary);
+                circuits.find(|_| stream.circuit_id.is_none() && stream.may_resume)
+            };
+            let Some((id, circuit)) = lane.get_primary().or_else(borrow_circuit) else {
+                continue;
+            };
+            if stream.circuit_id.replace(id) == Some(id) {
+                continue;
+            }
+            // Waiting for the service's confirmation would cost a round trip over seven links.
+            if stream.attach_count == 0 {
+                let _ = stream.commands.send(StreamCommand::ReplyEarly);
+            }
+            stream.instance = Some(lane.instance);
+            stream.attach_count += 1;
+            let _ = stream.commands.send(StreamCommand::Attach(circuit.clone()));
+        }
+    }
+
+    fn update_fetch(&mut self, clock: &mut Clock) {
+        let needs_descriptor =
+            |stream: &SessionStream| match stream.instance.or(self.current_instance) {
+                Some(key) => self.instances[&key].may_be_outdated() && !self.has_circuit_to(&key),
+                None => true,
+            };
+        if self.fetch_task.is_some()
+            || !self.streams.values().any(needs_descriptor)
+            || !clock.has_reached(self.next_fetch_time)
+        {
+            return;
+        }
+        let (node, path, name) = (self.node.clone(), self.path.clone(), self.name);
+        let (updates, client_key) = (self.updates.clone(), self.client_key.clone());
+        let attempt_index = self.fetch_count as usize;
+        let task = self.node.tasks.spawn_task(async move {
+            let result = node
+                .fetch_descriptor(&path, name, client_key.as_ref(), attempt_index)
+                .await;
+            let _ = updates.send(Update::Fetched(result));
+        });
+        self.fetch_task = Some(AbortOnDropHandle::new(task));
+    }
+}
+
+fn describe_failure(failure: HopFailure) -> StreamError {
+    let role = match failure.position {
+        0 => HopRole::Guard,
+        1 => HopRole::Middle,
+        2 => HopRole::ThirdHop,
+        _ => HopRole::Gateway,
+    };
+    match failure.refusal {
+        Some(reason) => StreamError::Refused { role, reason },
+        None => StreamError::Unreachable { role },
+    }
+}

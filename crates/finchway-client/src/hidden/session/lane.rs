@@ -1,0 +1,264 @@
+//! A lane: a primary circuit and its standby, for a session's bulk streams or for its other ones.
+
+use std::{sync::Arc, time::Duration};
+
+use finchway_protocol::{handshake::OnionPublicKey, identity::Identity, service::GatewayEntry};
+use finchway_transport::{Circuit, CircuitHealth};
+use tokio::time::Instant;
+
+use super::{CircuitId, Clock, FAILURE_MEMORY, Task, instance::Instance};
+use crate::hidden::compute_retry_delay;
+
+/// A stream that ends sooner takes no second one of the service's listening circuits.
+const STANDBY_DELAY: Duration = Duration::from_millis(250);
+/// How long a lane without streams keeps its circuits.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A paused relay answers nothing, so another build races one that takes twice as long as the latest
+/// join, and at least this long.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(500);
+const INITIAL_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A primary, a standby, and two rounds of racing replacements for both.
+const MAX_CIRCUIT_COUNT: usize = 6;
+/// A standby that was built during an outage may share the primary's guard or group. Builds try to
+/// replace it at these intervals, of which the first outlasts the session's memory of that outage.
+const MIN_IMPROVEMENT_DELAY: Duration = FAILURE_MEMORY.saturating_mul(2);
+const MAX_IMPROVEMENT_DELAY: Duration = Duration::from_mins(10);
+/// A circuit that closes sooner counts as a failed build, so that a service cannot cause builds at will.
+const MIN_USEFUL_AGE: Duration = Duration::from_secs(5);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
+
+pub struct LaneCircuit {
+    id: CircuitId,
+    pub entry: GatewayEntry,
+    /// The guard, the vanguard, the third hop and the gateway.
+    pub route: Vec<Identity>,
+    /// `None` during the build.
+    handle: Option<Arc<Circuit>>,
+    pub health: CircuitHealth,
+    /// A hop is shutting down, or the service has withdrawn the entry.
+    pub is_obsolete: bool,
+    start_time: Instant,
+    _task: Task,
+}
+
+impl LaneCircuit {
+    pub fn new(
+        id: CircuitId,
+        entry: GatewayEntry,
+        route: Vec<Identity>,
+        task: Task,
+        now: Instant,
+    ) -> Self {
+        Self {
+            id,
+            entry,
+            route,
+            handle: None,
+            health: CircuitHealth::Responsive,
+            is_obsolete: false,
+            start_time: now,
+            _task: task,
+        }
+    }
+
+    /// The streams of a closed circuit can report their detachment before its task reports the close.
+    fn get_open_handle(&self) -> Option<&Arc<Circuit>> {
+        (self.handle.as_ref()).filter(|circuit| circuit.get_teardown().is_none())
+    }
+
+    /// Counts the relays whose failure would hit both circuits. A group stands for the service's guard.
+    fn count_shared_relays(&self, other: &Self) -> usize {
+        let shared = self
+            .route
+            .iter()
+            .filter(|relay| other.route.contains(relay));
+        shared.count() + usize::from(self.entry.group == other.entry.group)
+    }
+
+    fn is_sound(&self) -> bool {
+        self.get_open_handle().is_some()
+            && self.health != CircuitHealth::Stalled
+            && !self.is_obsolete
+    }
+}
+
+pub struct Lane {
+    pub instance: OnionPublicKey,
+    pub is_bulk: bool,
+    /// Best first, after [`Self::update_circuits`].
+    circuits: Vec<LaneCircuit>,
+    /// The primary and the standby that know of each other.
+    pair: Option<[CircuitId; 2]>,
+    is_used: bool,
+    /// When `is_used` last changed.
+    change_time: Instant,
+    stall_timeout: Duration,
+    failure_count: u32,
+    retry_time: Instant,
+    /// The builds for a better standby since the latest loss of a circuit, and the time for the next.
+    improvement_count: u32,
+    improvement_time: Instant,
+}
+
+impl Lane {
+    pub fn new(instance: OnionPublicKey, is_bulk: bool, now: Instant) -> Self {
+        Self {
+            instance,
+            is_bulk,
+            circuits: Vec::new(),
+            pair: None,
+            is_used: false,
+            change_time: now,
+            stall_timeout: INITIAL_STALL_TIMEOUT,
+            failure_count: 0,
+            retry_time: now,
+            improvement_count: 0,
+            improvement_time: now,
+        }
+    }
+
+    pub fn get_primary(&self) -> Option<(CircuitId, &Arc<Circuit>)> {
+        let mut circuits = self.circuits.iter();
+        circuits.find_map(|circuit| Some((circuit.id, circuit.get_open_handle()?)))
+    }
+
+    pub fn get_circuit_mut(&mut self, id: CircuitId) -> Option<&mut LaneCircuit> {
+        self.circuits.iter_mut().find(|circuit| circuit.id == id)
+    }
+
+    pub fn add_circuit(&mut self, circuit: LaneCircuit) {
+        self.improvement_count += u32::from(self.has_sound_pair());
+        let delay = compute_retry_delay(
+            self.improvement_count + 1,
+            MIN_IMPROVEMENT_DELAY,
+            MAX_IMPROVEMENT_DELAY,
+        );
+        self.improvement_time = circuit.start_time + delay;
+        self.circuits.push(circuit);
+    }
+
+    pub fn record_join(&mut self, id: CircuitId, handle: Arc<Circuit>, now: Instant) {
+        if let Some(circuit) = self.get_circuit_mut(id) {
+            circuit.handle = Some(handle);
+            self.stall_timeout = MIN_STALL_TIMEOUT.max(2 * (now - circuit.start_time));
+        }
+    }
+
+    pub fn remove_circuit(&mut self, id: CircuitId, now: Instant) {
+        let circuit = self
+            .circuits
+            .extract_if(.., |circuit| circuit.id == id)
+            .next();
+        let was_useful = circuit.is_some_and(|circuit| {
+            circuit.handle.is_some() && now - circuit.start_time >= MIN_USEFUL_AGE
+        });
+        match was_useful {
+            true => {
+                self.improvement_count = 0;
+                self.reset_backoff(now);
+            }
+            false => self.record_failure(now),
+        }
+    }
+
+    pub fn reset_backoff(&mut self, now: Instant) {
+        (self.failure_count, self.retry_time) = (0, now);
+    }
+
+    pub fn record_failure(&mut self, now: Instant) {
+        self.failure_count += 1;
+        self.retry_time =
+            now + compute_retry_delay(self.failure_count, MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+    }
+
+    /// Returns false once the lane has been unused for [`IDLE_TIMEOUT`].
+    pub fn update_use(&mut self, is_used: bool, clock: &mut Clock) -> bool {
+        if std::mem::replace(&mut self.is_used, is_used) != is_used {
+            self.change_time = clock.now;
+        }
+        is_used || !clock.has_reached(self.change_time + IDLE_TIMEOUT)
+    }
+
+    /// Makes the best circuit the primary and the next one its standby, and releases needless ones.
+    pub fn update_circuits(&mut self, instance: &Instance) {
+        for circuit in &mut self.circuits {
+            circuit.is_obsolete |= !instance.has_entry(&circuit.entry);
+        }
+        // The sort is stable, so the primary changes only for a better circuit.
+        self.circuits.sort_by_key(|circuit| {
+            (
+                circuit.get_open_handle().is_none(),
+                circuit.health == CircuitHealth::Stalled,
+                circuit.is_obsolete,
+                circuit.health == CircuitHealth::Slow,
+            )
+        });
+        if self.has_sound_pair() {
+            let (primary, others) = self
+                .circuits
+                .split_first_mut()
+                .expect("the lane has a pair");
+            others.sort_by_key(|circuit| {
+                (
+                    !circuit.is_sound(),
+                    circuit.health == CircuitHealth::Slow,
+                    circuit.count_shared_relays(primary),
+                )
+            });
+            let shared_count = others[0].count_shared_relays(primary);
+            let is_improvement = |circuit: &LaneCircuit| {
+                circuit.handle.is_none() && circuit.count_shared_relays(primary) < shared_count
+            };
+            let needless = Vec::from_iter(
+                others[1..]
+                    .iter()
+                    .filter(|circuit| !is_improvement(circuit))
+                    .map(|circuit| circuit.id),
+            );
+            self.circuits
+                .retain(|circuit| !needless.contains(&circuit.id));
+        } else if self.circuits.first().is_some_and(LaneCircuit::is_sound) {
+            self.circuits.retain(|circuit| !circuit.is_obsolete);
+        }
+        if let [primary, standby, ..] = &self.circuits[..]
+            && let Some(handles) = primary.get_open_handle().zip(standby.get_open_handle())
+            && self.pair.replace([primary.id, standby.id]) != Some([primary.id, standby.id])
+        {
+            handles.0.set_standby(handles.1);
+        }
+    }
+
+    fn has_sound_pair(&self) -> bool {
+        self.circuits.get(1).is_some_and(LaneCircuit::is_sound)
+    }
+
+    /// Returns the circuits whose relays a new one should not have: all but a standby that it is to replace.
+    pub fn iter_avoided_circuits(&self) -> impl Iterator<Item = &LaneCircuit> {
+        let count = if self.has_sound_pair() {
+            1
+        } else {
+            MAX_CIRCUIT_COUNT
+        };
+        self.circuits.iter().take(count)
+    }
+
+    pub fn needs_build(&self, clock: &mut Clock) -> bool {
+        if !self.is_used || self.circuits.len() >= MAX_CIRCUIT_COUNT {
+            return false;
+        }
+        if let [primary, standby, ..] = &self.circuits[..]
+            && self.has_sound_pair()
+        {
+            return standby.count_shared_relays(primary) > 0
+                && clock.has_reached(self.improvement_time.max(self.retry_time));
+        }
+        let needs_standby =
+            self.get_primary().is_some() && clock.has_reached(self.change_time + STANDBY_DELAY);
+        let promising = self.circuits.iter().filter(|circuit| match circuit.handle {
+            Some(_) => circuit.is_sound(),
+            None => !clock.has_reached(circuit.start_time + self.stall_timeout),
+        });
+        promising.count() <= usize::from(needs_standby) && clock.has_reached(self.retry_time)
+    }
+}

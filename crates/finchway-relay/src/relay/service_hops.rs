@@ -1,0 +1,89 @@
+//! Answers the circuits of hidden services and their clients, in the roles that only those have.
+
+use std::{sync::Arc, time::Duration};
+
+use finchway_protocol::{
+    frame::CreateRequest,
+    handshake::{HandshakeError, ServiceRequest, ServiceResponder},
+    hop::HopRole,
+    message::TargetKind,
+    reason::{RefusalReason, ResetReason},
+};
+use finchway_transport::{Circuit, CircuitEvent};
+use tokio::time::timeout;
+
+use super::{gateway::JoinRequest, state::RelayState};
+use crate::{admission::Holder, server::Hop};
+
+/// A client closes its circuit to a store after one exchange.
+const STORE_CIRCUIT_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_STORE_STREAMS: usize = 4;
+
+impl RelayState {
+    /// Runs on a handshake thread. What has to wait continues in a task, without a handshake slot.
+    pub(super) fn answer_service_hop(
+        self: &Arc<Self>,
+        role: HopRole,
+        request: &CreateRequest,
+        circuit: Circuit,
+    ) {
+        self.server.demand_increased.notify_one();
+        if role == HopRole::GatewayOrStore {
+            return self.answer_outer_handshake(request, circuit);
+        }
+        let Ok((keys, reply)) = self.answer_handshake(request) else {
+            return circuit.refuse(RefusalReason::Handshake);
+        };
+        circuit.accept(reply, &keys);
+        let state = self.clone();
+        self.server.tasks.spawn_control(async move {
+            match role {
+                HopRole::Gateway => state.gateway.serve_listener(circuit).await,
+                _ => state.extend_third_hop(circuit).await,
+            }
+        });
+    }
+
+    fn answer_outer_handshake(self: &Arc<Self>, request: &CreateRequest, circuit: Circuit) {
+        let onion_keys = self.publisher.get_onion_keys();
+        let result =
+            ServiceResponder::read_request(&self.identity, onion_keys.iter(), &request.handshake);
+        let result: Result<_, HandshakeError> = match result {
+            Ok((responder, ServiceRequest::Join { handle, inner })) => {
+                let request = JoinRequest {
+                    circuit,
+                    responder,
+                    inner,
+                };
+                return self.gateway.request_join(handle, request);
+            }
+            Ok((responder, ServiceRequest::Directory(offer))) => {
+                responder.answer_directory(&offer, self.server.data_path.get_extensions())
+            }
+            Err(error) => Err(error),
+        };
+        let Ok((keys, reply)) = result else {
+            return circuit.refuse(RefusalReason::Handshake);
+        };
+        circuit.accept(reply, &keys);
+        let state = self.clone();
+        self.server.tasks.spawn_control(async move {
+            let requests = state.answer_descriptor_streams(&circuit);
+            let _ = timeout(STORE_CIRCUIT_TIMEOUT, requests).await;
+            circuit.close();
+        });
+    }
+
+    async fn answer_descriptor_streams(self: &Arc<Self>, circuit: &Circuit) {
+        let holder = Holder::create_unique();
+        let mut stream_count = 0;
+        while let Ok(CircuitEvent::StreamRequested(stream)) = circuit.receive_event().await {
+            stream_count += 1;
+            match stream.target.kind {
+                _ if stream_count > MAX_STORE_STREAMS => return,
+                TargetKind::Descriptor => self.open_descriptor_stream(stream, holder),
+                _ => stream.reject(ResetReason::NotPermitted),
+            }
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! Keeps the descriptors of hidden services in memory, and answers the streams that carry them.
+//!
+//! Keys cost nothing, so anybody can fill a store. Its capacity therefore has two halves. The *reserved*
+//! one evicts nothing, so a flood does not affect the services that were there before it. The *overflow*
+//! evicts its least recently used descriptor, so a flood that has ended excludes no service.
+
+use std::{
+    io,
+    num::NonZero,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use finchway_directory::hidden::{
+    BlindedKey, DESCRIPTOR_SIZE, FETCH_PORT, ServiceDescriptor, UPLOAD_PORT,
+};
+use finchway_protocol::reason::ResetReason;
+use finchway_transport::PendingStream;
+use lru::LruCache;
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    time::timeout,
+};
+
+use super::state::RelayState;
+use crate::admission::Holder;
+
+/// Twice the longest time between a service's uploads.
+const DESCRIPTOR_LIFETIME: Duration = Duration::from_hours(3);
+/// Both halves together hold 64 MiB of descriptors.
+const HALF_CAPACITY: NonZero<usize> = NonZero::new((32 << 20) / DESCRIPTOR_SIZE).unwrap();
+/// A client sends its upload directly after its request.
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub struct DescriptorStore(Mutex<Tables>);
+
+struct Tables {
+    /// In the order of their uploads, so the expired ones come first.
+    reserved: LruCache<BlindedKey, StoredDescriptor>,
+    overflow: LruCache<BlindedKey, StoredDescriptor>,
+}
+
+struct StoredDescriptor {
+    descriptor: ServiceDescriptor,
+    uploaded_at: Instant,
+}
+
+impl StoredDescriptor {
+    fn is_expired(&self, now: Instant) -> bool {
+        now - self.uploaded_at >= DESCRIPTOR_LIFETIME
+    }
+}
+
+impl Default for DescriptorStore {
+    fn default() -> Self {
+        // A bounded cache would allocate its whole table in advance.
+        Self(Mutex::new(Tables {
+            reserved: LruCache::unbounded(),
+            overflow: LruCache::unbounded(),
+        }))
+    }
+}
+
+impl Tables {
+    fn find_descriptor(&mut self, key: &BlindedKey, now: Instant) -> Option<ServiceDescriptor> {
+        let stored = (self.reserved.peek(key)).or_else(|| self.overflow.get(key))?;
+        (!stored.is_expired(now)).then(|| stored.descriptor.clone())
+    }
+
+    /// Ignores `descriptor` unless its revision is higher than the held one's, or it is the held one.
+    fn insert_descriptor(&mut self, key: BlindedKey, descriptor: ServiceDescriptor, now: Instant) {
+        let is_outdated = self.find_descriptor(&key, now).is_some_and(|held| {
+            held.get_revision() >= descriptor.get_revision() && held != descriptor
+        });
+        if is_outdated {
+            return;
+        }
+        for table in [&mut self.reserved, &mut self.overflow] {
+            table.pop(&key);
+            while (table.peek_lru()).is_some_and(|(_, stored)| stored.is_expired(now)) {
+                table.pop_lru();
+            }
+        }
+        let stored = StoredDescriptor {
+            descriptor,
+            uploaded_at: now,
+        };
+        if self.reserved.len() < HALF_CAPACITY.get() {
+            self.reserved.put(key, stored);
+            return;
+        }
+        if self.overflow.len() == HALF_CAPACITY.get() {
+            self.overflow.pop_lru();
+        }
+        self.overflow.put(key, stored);
+    }
+}
+
+impl DescriptorStore {
+    /// Reads a descriptor if `is_upload`, and then writes the one that is held for `key`, if any.
+    async fn answer_request(
+        &self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        key: BlindedKey,
+        is_upload: bool,
+    ) -> io::Result<()> {
+        if is_upload {
+            let mut bytes = vec![0; DESCRIPTOR_SIZE];
+            stream.read_exact(&mut bytes).await?;
+            let descriptor = ServiceDescriptor::verify(&bytes, &key).map_err(io::Error::other)?;
+            (self.0.lock()).insert_descriptor(key, descriptor, Instant::now());
+        }
+        let held = self.0.lock().find_descriptor(&key, Instant::now());
+        if let Some(descriptor) = held {
+            stream.write_all(descriptor.as_bytes()).await?;
+        }
+        stream.shutdown().await
+    }
+}
+
+impl RelayState {
+    /// Answers a stream whose target has the kind `Descriptor`.
+    pub(super) fn open_descriptor_stream(self: &Arc<Self>, stream: PendingStream, circuit: Holder) {
+        let (key, is_upload) = match (
+            BlindedKey::parse_host(&stream.target.host),
+            stream.target.port,
+        ) {
+            (Some(key), FETCH_PORT) => (key, false),
+            (Some(key), UPLOAD_PORT) => (key, true),
+            _ => return stream.reject(ResetReason::NotPermitted),
+        };
+        let leases = match self.server.admission.admit_stream(circuit) {
+            Ok(leases) => leases,
+            Err(refusal) => return stream.reject(refusal.answer),
+        };
+        let (stream, state) = (
+            stream.accept_local(Box::new(Arc::new(leases.lasting))),
+            self.clone(),
+        );
+        self.server.tasks.spawn_control(async move {
+            let exchange = state
+                .descriptor_store
+                .answer_request(stream, key, is_upload);
+            // An uploader takes an answer without a descriptor for a failure.
+            let _ = timeout(EXCHANGE_TIMEOUT, exchange).await;
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use finchway_directory::hidden::{Day, DescriptorContents, ServiceKey};
+    use finchway_protocol::handshake::OnionPublicKey;
+
+    use super::*;
+
+    fn create_descriptor(key: &ServiceKey, revision: u64) -> ServiceDescriptor {
+        let contents = DescriptorContents {
+            instance_key: OnionPublicKey([9; 32]),
+            entries: Vec::new(),
+        };
+        ServiceDescriptor::seal(key, Day(1), revision, &contents, None).unwrap()
+    }
+
+    async fn exchange_bytes(store: &DescriptorStore, key: BlindedKey, upload: &[u8]) -> Vec<u8> {
+        let (mut client, server) = tokio::io::duplex(2 * DESCRIPTOR_SIZE);
+        client.write_all(upload).await.unwrap();
+        client.shutdown().await.unwrap();
+        let _ = store.answer_request(server, key, !upload.is_empty()).await;
+        let mut answer = Vec::new();
+        client.read_to_end(&mut answer).await.unwrap();
+        answer
+    }
+
+    #[tokio::test]
+    async fn answers_with_the_highest_valid_revision() {
+        let (store, key) = (DescriptorStore::default(), ServiceKey::generate());
+        let blinded_key = key.get_name().blind(Day(1));
+        assert!(exchange_bytes(&store, blinded_key, &[]).await.is_empty());
+        let [first, second, rival, third] =
+            [1, 2, 2, 3].map(|revision| create_descriptor(&key, revision));
+        for (upload, expected) in [(&second, &second), (&first, &second), (&rival, &second)] {
+            let answer = exchange_bytes(&store, blinded_key, upload.as_bytes()).await;
+            assert_eq!(answer, expected.as_bytes());
+        }
+
+        let mut altered = *third.as_bytes();
+        altered[100] ^= 1;
+        let foreign = create_descriptor(&ServiceKey::generate(), 9);
+        for upload in [&altered[..], foreign.as_bytes(), &third.as_bytes()[..2047]] {
+            assert!(exchange_bytes(&store, blinded_key, upload).await.is_empty());
+            let answer = exchange_bytes(&store, blinded_key, &[]).await;
+            assert_eq!(answer, second.as_bytes());
+        }
+        let answer = exchange_bytes(&store, blinded_key, third.as_bytes()).await;
+        assert_eq!(answer, third.as_bytes());
+    }
+
+    #[test]
+    fn only_an_accepted_upload_extends_the_lifetime() {
+        let (mut tables, key) = (
+            DescriptorStore::default().0.into_inner(),
+            BlindedKey([1; 32]),
+        );
+        let service_key = ServiceKey::generate();
+        let [old, new] = [1, 2].map(|revision| create_descriptor(&service_key, revision));
+        let start = Instant::now();
+        let add_hours = |hours| start + Duration::from_hours(hours);
+        tables.insert_descriptor(key, new.clone(), start);
+        tables.insert_descriptor(key, new.clone(), add_hours(2));
+        tables.insert_descriptor(key, old.clone(), add_hours(4));
+        assert_eq!(tables.find_descriptor(&key, add_hours(4)), Some(new));
+        assert_eq!(tables.find_descriptor(&key, add_hours(5)), None);
+        tables.insert_descriptor(key, old.clone(), add_hours(5));
+        assert_eq!(tables.find_descriptor(&key, add_hours(5)), Some(old));
+    }
+
+    #[test]
+    fn a_flood_evicts_no_earlier_service_and_excludes_no_later_one() {
+        let (mut tables, now) = (DescriptorStore::default().0.into_inner(), Instant::now());
+        let service_key = ServiceKey::generate();
+        let [first, second] = [1, 2].map(|revision| create_descriptor(&service_key, revision));
+        let [earlier, later, popular] = [1, 2, 3].map(|byte| BlindedKey([byte; 32]));
+        tables.insert_descriptor(earlier, first.clone(), now);
+        for index in 0..4 * HALF_CAPACITY.get() {
+            tables.insert_descriptor(BlindedKey(rand::random()), first.clone(), now);
+            if index == HALF_CAPACITY.get() {
+                tables.insert_descriptor(popular, first.clone(), now);
+            } else if index % 1000 == 0 {
+                tables.find_descriptor(&popular, now);
+            }
+        }
+        tables.insert_descriptor(earlier, second.clone(), now);
+        tables.insert_descriptor(later, second.clone(), now);
+        assert_eq!(
+            tables.find_descriptor(&earlier, now).as_ref(),
+            Some(&second)
+        );
+        assert_eq!(tables.find_descriptor(&later, now), Some(second));
+        assert_eq!(tables.find_descriptor(&popular, now).as_ref(), Some(&first));
+        let count_descriptors = |tables: &Tables| tables.reserved.len() + tables.overflow.len();
+        assert_eq!(count_descriptors(&tables) * DESCRIPTOR_SIZE, 64 << 20);
+
+        tables.insert_descriptor(later, first, now + DESCRIPTOR_LIFETIME);
+        assert_eq!(count_descriptors(&tables), 1);
+    }
+}

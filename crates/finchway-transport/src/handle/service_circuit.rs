@@ -1,0 +1,61 @@
+//! What the circuits of hidden services need beyond other circuits.
+
+use finchway_datapath::{CircuitCommand, TokenScope};
+use finchway_protocol::{
+    frame::CircuitPurpose,
+    handshake::{HandshakeReply, HandshakeRequest, HopKeys, ServiceInitiator},
+    identity::Identity,
+    message::{ControlMessage, HopAddress},
+};
+
+use super::{BuildError, Circuit};
+
+impl Circuit {
+    /// Like [`Self::extend_to`], from a client's third hop to the gateway or store `relay`.
+    ///
+    /// A stream that has been opened on the circuit moves only to circuits with the same `far_end`.
+    pub async fn extend_to_service(
+        &mut self,
+        address: impl Into<HopAddress>,
+        relay: Identity,
+        far_end: Identity,
+        (initiator, handshake): (ServiceInitiator, HandshakeRequest),
+    ) -> Result<[u8; 32], BuildError> {
+        self.send_message(ControlMessage::Extend {
+            address: address.into(),
+            identity: relay,
+            purpose: CircuitPurpose::Service,
+            handshake,
+        });
+        let keys = initiator.finish(&self.receive_handshake_reply().await?)?;
+        let transcript_hash = keys.transcript_hash;
+        self.add_hop(far_end, keys);
+        Ok(transcript_hash)
+    }
+
+    /// Makes this node the far end of a circuit that it has built, after it has answered a client's
+    /// handshake for the next position. The last hop must join the circuit to that client's.
+    ///
+    /// Messages that were sent before still go to that hop. Send none until the client's first event.
+    /// The circuit then raises [`CircuitEvent::StreamRequested`](super::CircuitEvent::StreamRequested),
+    /// like an accepted one, and resumes only the streams that were opened in `scope`.
+    pub fn become_far_end(&self, keys: HopKeys, scope: TokenScope) {
+        self.post_command(CircuitCommand::BecomeFarEnd(keys, scope));
+    }
+
+    /// Accepts this admitted circuit with `reply` and without a layer, and from then on forwards cells
+    /// between it and `listener`, which has this node's layer.
+    pub fn join_listener(mut self, mut listener: Self, reply: HandshakeReply) {
+        self.mark_consumed();
+        listener.mark_consumed();
+        self.post_command(CircuitCommand::JoinListener {
+            listener: listener.get_address(),
+            reply,
+        });
+    }
+
+    /// Closes the circuit unless a stream is attached to it.
+    pub fn close_if_unused(&self) {
+        self.post_command(CircuitCommand::CloseIfUnused);
+    }
+}

@@ -1,0 +1,380 @@
+//! Hidden services and their clients within the test's own process, against real relays.
+
+use std::{
+    io::{Read, Write},
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use finchway_client::{
+    ClientCore, ClientEvent, DataStream, IsolationToken, NameAccess, Service, ServiceOptions,
+    StreamError, StreamFailure, StreamOptions,
+};
+use finchway_directory::hidden::{ServiceKey, ServiceName};
+use finchway_protocol::handshake::{OnionKey, OnionPublicKey};
+use finchway_storage::DataDirectory;
+use rustix::process::Signal;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    runtime::Runtime,
+    time::{sleep, timeout},
+};
+
+use crate::{library::create_client_settings, support::*};
+
+const PORT: u16 = 7;
+
+/// A client with a runtime of its own, so that dropping it acts like the end of its process.
+struct Node {
+    runtime: Option<Runtime>,
+    client: ClientCore,
+}
+
+impl Node {
+    fn start(testnet: &Testnet, name: &str) -> Self {
+        let data_directory = DataDirectory::open(testnet.directory.path().join(name)).unwrap();
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).enable_all().build().unwrap();
+        let client = {
+            let _context = runtime.enter();
+            ClientCore::start(&create_client_settings(testnet), Arc::new(data_directory))
+        };
+        let node = Self {
+            runtime: Some(runtime),
+            client: client.unwrap(),
+        };
+        node.run(node.client.wait_until_ready());
+        node
+    }
+
+    fn run<T>(&self, future: impl Future<Output = T>) -> T {
+        let runtime = self.runtime.as_ref().unwrap();
+        let result = runtime.block_on(async { timeout(TIMEOUT, future).await });
+        result.unwrap_or_else(|_| panic!("timed out: {:#?}", self.client.get_status()))
+    }
+
+    fn publish(
+        &self,
+        key: &ServiceKey,
+        address: SocketAddr,
+        clients: Option<Vec<OnionPublicKey>>,
+    ) -> Service {
+        self.run(async {
+            let service = self.client.serve(ServiceOptions {
+                key: ServiceKey::from_expanded_bytes(key.as_expanded_bytes()),
+                name: Some(key.get_name().to_string()),
+                ports: [(PORT, address)].into(),
+                authorized_clients: clients,
+            });
+            let service = service.unwrap();
+            service.wait_until_published().await;
+            service
+        })
+    }
+
+    fn connect_with(
+        &self,
+        name: ServiceName,
+        port: u16,
+        options: &StreamOptions,
+    ) -> Result<DataStream, StreamError> {
+        let result = self.run(self.client.connect(&name.to_string(), port, options));
+        result.map_err(get_cause)
+    }
+
+    fn connect(&self, name: ServiceName) -> Result<DataStream, StreamError> {
+        let options = StreamOptions {
+            name_access: NameAccess::Private,
+            ..Default::default()
+        };
+        self.connect_with(name, PORT, &options)
+    }
+
+    #[track_caller]
+    fn assert_echoes(&self, stream: &mut DataStream, bytes: &[u8]) {
+        let (mut reader, mut writer) = tokio::io::split(stream);
+        let mut received = vec![0; bytes.len()];
+        let exchange =
+            async { tokio::try_join!(writer.write_all(bytes), reader.read_exact(&mut received)) };
+        self.run(exchange).unwrap();
+        assert!(received == bytes, "the echoed bytes differ");
+    }
+
+    /// Returns the cause of the reset that must end `stream`.
+    fn wait_for_reset(&self, stream: &mut DataStream) -> StreamError {
+        self.run(async {
+            stream.read_to_end(&mut Vec::new()).await.unwrap_err();
+            get_cause(stream.wait_for_result().await.unwrap_err())
+        })
+    }
+
+    /// Stops every task before `service` can send anything about its end.
+    fn kill(mut self, service: Service) {
+        drop(self.runtime.take());
+        drop((self, service));
+    }
+}
+
+fn get_cause(failure: StreamFailure) -> StreamError {
+    match failure {
+        StreamFailure::Stream { cause, .. } => cause,
+        failure => panic!("unexpected failure: {failure}"),
+    }
+}
+
+fn start_network() -> (Testnet, Node, Node) {
+    let testnet = Testnet::start(&["--relays=12"]);
+    let (host, visitor) = (
+        Node::start(&testnet, "host"),
+        Node::start(&testnet, "visitor"),
+    );
+    (testnet, host, visitor)
+}
+
+fn create_isolated_options() -> StreamOptions {
+    StreamOptions {
+        isolation: IsolationToken::generate(),
+        ..Default::default()
+    }
+}
+
+#[test]
+fn public_service_carries_streams_and_every_failure_names_its_cause() {
+    let ((_testnet, host, visitor), key) = (start_network(), ServiceKey::generate());
+    let name = key.get_name();
+    assert_eq!(
+        visitor.connect(name).err(),
+        Some(StreamError::ServiceNotFound)
+    );
+
+    let service = host.publish(&key, start_echo_server(), None);
+    let (mut chat, mut transfer) = (
+        visitor.connect(name).unwrap(),
+        visitor.connect(name).unwrap(),
+    );
+    visitor.assert_echoes(&mut transfer, &PAYLOAD);
+    visitor.assert_echoes(&mut chat, b"message");
+    visitor.run(async {
+        transfer.shutdown().await.unwrap();
+        assert_eq!(transfer.read(&mut [0]).await.unwrap(), 0);
+        transfer.wait_for_result().await.unwrap();
+    });
+    let closed_port = visitor.connect_with(name, PORT + 1, &Default::default());
+    assert_eq!(closed_port.err(), Some(StreamError::ConnectionRefused));
+    // A node reaches its own service like any other.
+    host.assert_echoes(&mut host.connect(name).unwrap(), b"message");
+
+    drop(service);
+    assert_eq!(
+        visitor.wait_for_reset(&mut chat),
+        StreamError::ConnectionReset
+    );
+    assert!(host.client.get_service_statuses().is_empty());
+    wait_until("the client finds the service stopped", || {
+        visitor.connect(name).err() == Some(StreamError::ServiceStopped)
+    });
+}
+
+#[test]
+fn private_service_admits_only_listed_keys_and_a_revocation_ends_their_streams() {
+    let ((testnet, host, visitor), key) = (start_network(), ServiceKey::generate());
+    let (name, second_visitor) = (key.get_name(), Node::start(&testnet, "second"));
+    let keys = [(); 2].map(|()| OnionKey::generate());
+    let public_keys = keys.each_ref().map(OnionKey::get_public_key);
+    let service = host.publish(&key, start_echo_server(), Some(public_keys.into()));
+
+    let rejection = Some(StreamError::ServiceNotAuthorized);
+    assert_eq!(visitor.connect(name).err(), rejection);
+    visitor
+        .client
+        .set_service_key(name, OnionKey::generate(), false);
+    assert_eq!(visitor.connect(name).err(), rejection);
+    assert_eq!(service.get_status().circuit_count, 0);
+
+    visitor.client.set_service_key(name, keys[0].clone(), false);
+    second_visitor
+        .client
+        .set_service_key(name, keys[1].clone(), true);
+    let mut revoked = visitor.connect(name).unwrap();
+    let mut remaining = second_visitor
+        .connect_with(name, PORT, &Default::default())
+        .unwrap();
+    visitor.assert_echoes(&mut revoked, b"message");
+    // A web page's request uses neither the key nor the circuits that it has opened.
+    assert_eq!(
+        visitor.connect_with(name, PORT, &Default::default()).err(),
+        rejection
+    );
+
+    let mut events = second_visitor.client.subscribe();
+    service
+        .set_authorized_clients(Some(vec![public_keys[1]]))
+        .unwrap();
+    assert_eq!(
+        visitor.wait_for_reset(&mut revoked),
+        StreamError::ConnectionReset
+    );
+    assert_eq!(visitor.connect(name).err(), rejection);
+    // Every handle is replaced, so the other client's stream moves.
+    second_visitor.run(async {
+        while !matches!(events.recv().await, Ok(ClientEvent::StreamMoved { .. })) {}
+    });
+    second_visitor.assert_echoes(&mut remaining, b"message");
+}
+
+/// Each relay stays paused until the stream has carried data without it.
+#[test]
+fn stream_survives_the_pause_of_each_relay_and_the_loss_of_a_guard_and_a_middle() {
+    let ((testnet, host, visitor), key) = (start_network(), ServiceKey::generate());
+    let _service = host.publish(&key, start_echo_server(), None);
+    let mut events = visitor.client.subscribe();
+    let mut stream = visitor.connect(key.get_name()).unwrap();
+    let mut chunks = PAYLOAD.chunks(20_000);
+    for relay in &testnet.manifest.relays {
+        send_signal(relay.pid, Signal::STOP);
+        let start_time = Instant::now();
+        visitor.assert_echoes(&mut stream, chunks.next().unwrap());
+        println!("{} paused: {:?}", relay.name, start_time.elapsed());
+        send_signal(relay.pid, Signal::CONT);
+    }
+    let moves = std::iter::from_fn(|| events.try_recv().ok());
+    assert!(
+        moves
+            .filter(|event| matches!(event, ClientEvent::StreamMoved { .. }))
+            .count()
+            > 0
+    );
+
+    let host_guard = host.client.get_status().guards[0].identity;
+    let find_middle = || {
+        testnet
+            .manifest
+            .relays
+            .iter()
+            .find(|relay| relay.name.contains("middle"))
+    };
+    for relay in [
+        testnet
+            .list_nodes()
+            .find(|node| node.identity == host_guard),
+        find_middle(),
+    ] {
+        std::thread::scope(|scope| {
+            scope.spawn(|| visitor.assert_echoes(&mut stream, &PAYLOAD));
+            kill_node(relay.unwrap());
+        });
+    }
+}
+
+/// Counts the requests of one byte that it receives, and answers each.
+fn start_counting_server() -> (SocketAddr, Arc<AtomicUsize>) {
+    let count = Arc::new(AtomicUsize::new(0));
+    let server_count = count.clone();
+    let address = start_tcp_server(move |mut stream| {
+        let mut request = [0];
+        while stream.read_exact(&mut request).is_ok() {
+            server_count.fetch_add(1, Ordering::Relaxed);
+            let _ = stream.write_all(&request);
+        }
+    });
+    (address, count)
+}
+
+#[test]
+fn streams_stay_with_their_instance_and_are_reset_once_only_another_one_runs() {
+    let ((testnet, host, visitor), key) = (start_network(), ServiceKey::generate());
+    let name = key.get_name();
+    let [(first_address, first_count), (second_address, second_count)] =
+        [(); 2].map(|()| start_counting_server());
+    let get_counts = || [&first_count, &second_count].map(|count| count.load(Ordering::Relaxed));
+    let service = host.publish(&key, first_address, None);
+    let mut stream = visitor.connect(name).unwrap();
+    visitor.assert_echoes(&mut stream, b"a");
+
+    let second_host = Node::start(&testnet, "second");
+    let _second_service = second_host.publish(&key, second_address, None);
+    let mut other_stream = visitor
+        .connect_with(name, PORT, &create_isolated_options())
+        .unwrap();
+    visitor.assert_echoes(&mut other_stream, b"b");
+    visitor.assert_echoes(&mut stream, b"c");
+    assert_eq!(get_counts().iter().sum::<usize>(), 3);
+    let counts = get_counts();
+
+    host.kill(service);
+    visitor.run(stream.write_all(b"d")).unwrap();
+    assert_eq!(
+        visitor.wait_for_reset(&mut stream),
+        StreamError::ServiceRestarted
+    );
+    assert_eq!(get_counts(), counts);
+    visitor.assert_echoes(&mut visitor.connect(name).unwrap(), b"e");
+    assert_eq!(get_counts(), [counts[0], counts[1] + 1]);
+}
+
+#[test]
+fn restarted_service_keeps_its_vanguards_and_gateways_and_replaces_its_descriptor() {
+    let ((testnet, host, visitor), key) = (start_network(), ServiceKey::generate());
+    let address = start_echo_server();
+    let service = host.publish(&key, address, None);
+    visitor.assert_echoes(&mut visitor.connect(key.get_name()).unwrap(), b"message");
+    host.kill(service);
+    let read_choices =
+        || std::fs::read_to_string(testnet.directory.path().join("host/vanguards.json")).unwrap();
+    let choices = read_choices();
+    assert_contains(&choices, &key.get_name().to_string());
+
+    let host = Node::start(&testnet, "host");
+    let service = host.publish(&key, address, None);
+    visitor.assert_echoes(&mut visitor.connect(key.get_name()).unwrap(), b"message");
+    host.kill(service);
+    assert_eq!(read_choices(), choices);
+}
+
+#[test]
+fn many_joins_stay_within_the_limit_and_disturb_no_stream_or_other_service() {
+    const MAX_CIRCUIT_COUNT: usize = 2 * 64;
+
+    let (testnet, host, visitor) = start_network();
+    let (keys, address) = (
+        [(); 2].map(|()| ServiceKey::generate()),
+        start_echo_server(),
+    );
+    let [busy, _quiet] = keys.each_ref().map(|key| host.publish(key, address, None));
+    let mut established = visitor.connect(busy.get_name()).unwrap();
+    let crowd = Node::start(&testnet, "crowd");
+    let (hostname, mut peak_count) = (busy.get_name().to_string(), 0);
+    crowd.run(async {
+        let mut requests = tokio::task::JoinSet::new();
+        for _ in 0..MAX_CIRCUIT_COUNT + 32 {
+            let (client, hostname) = (crowd.client.clone(), hostname.clone());
+            requests.spawn(async move {
+                client
+                    .connect(&hostname, PORT, &create_isolated_options())
+                    .await
+                    .map(drop)
+            });
+            sleep(Duration::from_millis(10)).await;
+        }
+        while let Some(result) = requests.join_next().await {
+            result.unwrap().unwrap();
+            peak_count = peak_count.max(busy.get_status().circuit_count);
+        }
+    });
+    assert!(
+        (MAX_CIRCUIT_COUNT / 2..=MAX_CIRCUIT_COUNT).contains(&peak_count),
+        "{peak_count} circuits"
+    );
+    visitor.assert_echoes(&mut established, b"message");
+    visitor.assert_echoes(
+        &mut visitor.connect(keys[1].get_name()).unwrap(),
+        b"message",
+    );
+    let options = StreamOptions::default();
+    let exit_stream = host.run(host.client.connect("127.0.0.1", address.port(), &options));
+    host.assert_echoes(&mut exit_stream.unwrap(), b"message");
+}
