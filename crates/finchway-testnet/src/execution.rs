@@ -73,12 +73,11 @@ impl Experiment {
             });
             let workloads = scope.spawn(|| {
                 runtime.block_on(load::generate_load(
-                    &self.scenario,
+                    self,
                     network,
                     peers.as_ref(),
                     barrier,
                     clock,
-                    self.seed,
                 ))
             });
             let faults = fault::inject_faults(self, network, &mut daemons, clock)?;

@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 
 use aws_lc_rs::digest::{SHA256, digest};
+use finchway_directory::hidden::ServiceKey;
 use finchway_protocol::identity::IdentityKey;
 use finchway_scheduler::SchedulerKind;
 use serde::{Deserialize, Serialize};
 
-use crate::scenario::Scenario;
+use crate::scenario::{Node, NodeKind, Scenario};
 
 pub type Fingerprint = [u8; 32];
 
@@ -70,6 +71,20 @@ impl Experiment {
         derive_identity_key(self.seed, node_name)
     }
 
+    /// Returns the name under which clients reach `node`, unless they reach it through an exit.
+    pub fn get_hostname(&self, node: &Node) -> Option<String> {
+        let name = || {
+            derive_service_key(self.seed, &node.name)
+                .get_name()
+                .to_string()
+        };
+        match (node.group.kind, self.system) {
+            (NodeKind::Service, System::Finchway) => Some(name()),
+            (NodeKind::Service, _) => Some(name().replace(".finch", ".onion")),
+            _ => node.get_endpoint_hostname(),
+        }
+    }
+
     /// Describes what distinguishes this run from others of the same scenario.
     pub fn format_variant(&self) -> String {
         let system = match self.system {
@@ -85,6 +100,18 @@ impl Experiment {
 
 pub fn derive_identity_key(seed: u64, node_name: &str) -> IdentityKey {
     IdentityKey::from_seed(&compute_hash(&(seed, node_name)))
+}
+
+/// The key has the form that Tor's key file needs too.
+pub fn derive_service_key(seed: u64, node_name: &str) -> ServiceKey {
+    let halves = [0, 1].map(|index| compute_hash(&(seed, node_name, index)));
+    let mut bytes: [u8; 64] = halves
+        .concat()
+        .try_into()
+        .expect("two hashes have 64 bytes");
+    // Ed25519's clamping.
+    (bytes[0], bytes[31]) = (bytes[0] & 0xf8, bytes[31] & 0x3f | 0x40);
+    ServiceKey::from_expanded_bytes(&bytes)
 }
 
 fn compute_hash(value: &impl Serialize) -> [u8; 32] {

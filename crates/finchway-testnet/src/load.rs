@@ -24,10 +24,10 @@ use futures_util::future::join_all;
 use tokio::task::JoinHandle;
 
 use crate::distributed::Barrier;
-use crate::experiment::derive_identity_key;
+use crate::experiment::{Experiment, derive_identity_key};
 use crate::network::{Network, Port};
 use crate::records::WorkloadRecords;
-use crate::scenario::{Scenario, WorkloadKind};
+use crate::scenario::WorkloadKind;
 use crate::timeline::{Clock, Timeline};
 use flow::Flow;
 pub(crate) use peers::Peers;
@@ -43,13 +43,13 @@ const PEER_RAMP_DURATION: Duration = Duration::from_secs(4);
 
 /// Runs the scenario's workloads through all phases, and returns their records by workload name.
 pub(crate) async fn generate_load(
-    scenario: &Scenario,
+    experiment: &Experiment,
     network: &Network,
     peers: Option<&Arc<Peers>>,
     barrier: &Barrier,
     clock: Clock,
-    seed: u64,
 ) -> Result<BTreeMap<String, WorkloadRecords>> {
+    let scenario = &experiment.scenario;
     let timeline = Timeline::new(&scenario.phases);
     let workloads = scenario.workloads.iter().cloned().enumerate();
     let recorders: Arc<[_]> = workloads
@@ -71,7 +71,7 @@ pub(crate) async fn generate_load(
     }
     let mut latency_flows = Vec::new();
     for recorder in recorders.iter() {
-        let flows = start_flows(recorder, network, peers, seed, &tasks)?;
+        let flows = start_flows(recorder, network, peers, experiment, &tasks)?;
         if !recorder.workload.kind.is_bulk() {
             latency_flows.extend(flows);
         }
@@ -117,10 +117,10 @@ fn start_flows(
     recorder: &Arc<Recorder>,
     network: &Network,
     peers: Option<&Arc<Peers>>,
-    seed: u64,
+    experiment: &Experiment,
     tasks: &Tasks,
 ) -> Result<Vec<JoinHandle<()>>> {
-    let workload = &recorder.workload;
+    let (workload, seed) = (&recorder.workload, experiment.seed);
     let sources: Vec<_> = network.select_hosts(&workload.from).collect();
     let destinations: Vec<_> = network.select_hosts(&workload.to).collect();
     let has_bare_path = workload.kind == WorkloadKind::Interactive
@@ -133,7 +133,7 @@ fn start_flows(
         let address = destination.get_socket_address(Port::LoadServer);
         let mut flow = Flow::new(Arc::clone(recorder), index, source, address, seed);
         flow.client_index = index / sources.len() % flow.source.node.group.clients_per_process;
-        flow.endpoint_hostname = destination.node.get_endpoint_hostname();
+        flow.endpoint_hostname = experiment.get_hostname(&destination.node);
         if workload.kind == WorkloadKind::Link {
             flow.destination = destination.get_socket_address(Port::Relay);
             flow.relay_identity =

@@ -31,7 +31,7 @@ pub fn start_daemons<'a>(
         let kind = match host.node.group.kind {
             NodeKind::Authority => finchway_config::NodeKind::Directory,
             NodeKind::Relay => finchway_config::NodeKind::Relay,
-            NodeKind::Client => finchway_config::NodeKind::Client,
+            NodeKind::Client | NodeKind::Service => finchway_config::NodeKind::Client,
             NodeKind::Endpoint if system == System::Finchway => finchway_config::NodeKind::Endpoint,
             NodeKind::Endpoint => bail!("{system} has no endpoints, but {} is one", host.node.name),
             NodeKind::Server if host.node.group.peers.is_some() && system != System::Finchway => {
@@ -69,7 +69,7 @@ pub fn start_daemons<'a>(
     }
     match system {
         System::Finchway => finchway::start_network(&mut daemons, network, experiment)?,
-        System::Tor | System::TorTuned => tor::start_network(&mut daemons, system)?,
+        System::Tor | System::TorTuned => tor::start_network(&mut daemons, experiment)?,
     }
     Ok(daemons)
 }

@@ -232,12 +232,13 @@ impl<'a> Attachment<'a> {
         let period = time..later_changes
             .first()
             .map_or(history_end_time, |change| change.time);
-        let mut path = topology.trace_path(channel, stream.is_client);
+        let is_outbound = topology.is_outbound_at(channel, node);
+        let mut path = topology.trace_path(channel, is_outbound);
         if !stream.is_client {
             path.reverse();
         }
         // A fault that precedes the attachment counts if the circuit had not yet recovered from it.
-        let circuit_period = topology.get_start_time(channel, stream.is_client)?..period.end;
+        let circuit_period = topology.get_start_time(channel, is_outbound)?..period.end;
         let mut faults = topology.list_faults_on_path(&path);
         faults.retain(|(_, fault)| {
             fault.overlaps_period(&circuit_period) && time <= get_effect_end(fault)
@@ -256,9 +257,9 @@ impl<'a> Attachment<'a> {
             stream,
             path,
             period,
-            completion_time: topology.find_completion_time(channel, stream.is_client)?,
+            completion_time: topology.find_completion_time(channel, is_outbound)?,
             teardown_time: topology
-                .get_teardown_time(channel, stream.is_client)
+                .get_teardown_time(channel, is_outbound)
                 .unwrap_or(history_end_time),
             later_changes,
             history_end_time,
@@ -296,7 +297,9 @@ impl<'a> Attachment<'a> {
         let (flow, connection) = load.find_connection(self.node, self.stream).unzip();
         let teardown_delay = self.measure_teardown(fault, topology);
         let has_survived = teardown_delay.is_none() && self.period.end > get_effect_end(fault);
-        let is_far_end = position >= EXIT_POSITION && position + 1 == self.path.len();
+        let is_far_end = position >= EXIT_POSITION
+            && position + 1 == self.path.len()
+            && topology.may_be_far_end(self.stream.name, self.path[position]);
         Disruption {
             fault,
             position,

@@ -80,12 +80,12 @@ fn index_circuits<'a>(
     let clients = histories.filter(|history| history.streams.iter().any(|stream| stream.is_client));
     for channel in clients.flat_map(|history| &history.channels) {
         let path = topology.trace_path(channel.name, true);
-        if let [client, _, _, exit, ..] = path[..]
+        if let Some(ends) = find_shared_nodes(&path)
             && let Some(start_time) = topology.find_completion_time(channel.name, true)
         {
             let lifetime = start_time..channel.teardown.map_or(NEVER, |teardown| teardown.time);
             circuits
-                .entry([client, exit])
+                .entry(ends)
                 .or_default()
                 .push(Circuit { path, lifetime });
         }
@@ -95,6 +95,15 @@ fn index_circuits<'a>(
 
 /// A history does not say which circuit is a stream's standby, so every candidate has to be intact.
 /// The answer does not depend on what the stream did after the fault.
+/// Returns the nodes that a circuit shares with its standby: the client, and the exit or hidden service.
+fn find_shared_nodes<'a>(path: &[&'a str]) -> Option<[&'a str; 2]> {
+    match *path {
+        [client, _, _, _, _, _, _, service] => Some([client, service]),
+        [client, _, _, exit, ..] => Some([client, exit]),
+        _ => None,
+    }
+}
+
 fn has_intact_standby(
     disruption: &Disruption,
     circuits: &HashMap<[&str; 2], Vec<Circuit>>,
@@ -103,13 +112,15 @@ fn has_intact_standby(
     /// The faults of one machine's nodes start within this time of each other.
     const SIMULTANEITY: Duration = Duration::from_secs(1);
 
-    let ([client, _, _, exit, ..], false) = (&disruption.path[..], disruption.is_at_stream_end)
-    else {
+    let (Some(ends), false) = (
+        find_shared_nodes(&disruption.path),
+        disruption.is_at_stream_end,
+    ) else {
         return false;
     };
     let time = disruption.fault.period.start;
     let mut candidates = circuits
-        .get(&[*client, *exit])
+        .get(&ends)
         .into_iter()
         .flatten()
         .filter(|circuit| circuit.lifetime.contains(&time) && circuit.path != disruption.path)

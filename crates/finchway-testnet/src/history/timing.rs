@@ -21,6 +21,17 @@ use crate::{
 };
 
 const POSITION_NAMES: [&str; 5] = ["client", "guard", "middle", "exit", "endpoint"];
+/// Those of a circuit to a hidden service.
+const JOINED_POSITION_NAMES: [&str; 8] = [
+    "client",
+    "guard",
+    "vanguard",
+    "third-hop",
+    "gateway",
+    "service-vanguard",
+    "service-guard",
+    "service",
+];
 
 /// A pause of 2 s must tear nothing down. The margin covers the injector's own delay.
 const TOLERATED_PAUSE: Duration = Duration::from_millis(2050);
@@ -107,6 +118,9 @@ impl FaultTiming {
             }
             let position = match disruption.position {
                 1.. if disruption.is_at_stream_end => "far-end",
+                position if disruption.path.len() > POSITION_NAMES.len() => {
+                    JOINED_POSITION_NAMES[position]
+                }
                 position => POSITION_NAMES[position],
             };
             groups
@@ -247,6 +261,7 @@ impl LinkTiming {
                     .record_sample(wait.end - wait.start, || describe_context(wait.start));
             }
             match record.answer.filter(|_| record.is_outbound) {
+                Some(Answer::Created { .. }) if topology.is_join(end) => {}
                 Some(Answer::Created { time }) if is_undisturbed(&(record.start_time..time)) => {
                     timing
                         .admission_delay

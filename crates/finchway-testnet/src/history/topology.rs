@@ -17,6 +17,8 @@ pub struct Topology<'a> {
     /// Keyed by name and [`ChannelRecord::is_outbound`].
     channels: HashMap<(ChannelName, bool), ChannelEnd<'a>>,
     links: HashMap<u64, LinkEnds<'a>>,
+    /// By stream name.
+    far_ends: HashMap<u64, &'a str>,
     faults_by_node: HashMap<&'a str, Vec<&'a FaultRecord>>,
     faults: &'a [FaultRecord],
     outages: &'a [MachineOutage],
@@ -38,7 +40,10 @@ struct LinkEnds<'a> {
 impl<'a> Topology<'a> {
     pub fn new(records: &'a Records) -> Self {
         let (mut channels, mut links) = (HashMap::new(), HashMap::new());
+        let mut far_ends = HashMap::new();
         for (node, history) in &records.histories {
+            let far_streams = history.streams.iter().filter(|stream| !stream.is_client);
+            far_ends.extend(far_streams.map(|stream| (stream.name, node.as_str())));
             for record in &history.channels {
                 channels.insert(
                     (record.name, record.is_outbound),
@@ -64,6 +69,7 @@ impl<'a> Topology<'a> {
         Self {
             channels,
             links,
+            far_ends,
             faults_by_node,
             faults: &records.faults,
             outages: &records.outages,
@@ -81,9 +87,32 @@ impl<'a> Topology<'a> {
             .copied()
     }
 
+    /// Returns false if another node has recorded `stream`. A path ends early at a killed relay that
+    /// had not yet recorded its next channel.
+    pub fn may_be_far_end(&self, stream: u64, node: &str) -> bool {
+        self.far_ends
+            .get(&stream)
+            .is_none_or(|far_end| *far_end == node)
+    }
+
+    /// Returns whether `end` has asked a gateway for a join, whose answer comes from a hidden service.
+    pub fn is_join(&self, end: ChannelEnd<'a>) -> bool {
+        self.get_opposite_end(end).is_some_and(|relay| {
+            (relay.record.joined_channel).is_some_and(|next| {
+                !self.is_outbound_at(next, relay.node)
+                    && self.get_start_time(next, false) < Some(relay.record.start_time)
+            })
+        })
+    }
+
+    /// Returns whether `node` has created `channel`, as a client and a hidden service do.
+    pub fn is_outbound_at(&self, channel: ChannelName, node: &str) -> bool {
+        (self.channels.get(&(channel, true))).is_some_and(|end| end.node == node)
+    }
+
     /// Returns the nodes of the circuit that has `channel` at one of its ends, starting at that end.
-    pub fn trace_path(&self, channel: ChannelName, is_from_client: bool) -> Vec<&'a str> {
-        let mut ends = self.trace_channels(channel, is_from_client).peekable();
+    pub fn trace_path(&self, channel: ChannelName, is_outbound: bool) -> Vec<&'a str> {
+        let mut ends = self.trace_channels(channel, is_outbound).peekable();
         let first_node = ends.peek().map(|end| end.node);
         let neighbors = ends.filter_map(|end| {
             self.links[&end.record.name.link]
@@ -100,10 +129,10 @@ impl<'a> Topology<'a> {
     pub fn find_completion_time(
         &self,
         channel: ChannelName,
-        is_from_client: bool,
+        is_outbound: bool,
     ) -> Option<Duration> {
         let answers = self
-            .trace_channels(channel, is_from_client)
+            .trace_channels(channel, is_outbound)
             .flat_map(|end| [Some(end), self.get_opposite_end(end)])
             .filter_map(|end| end?.record.answer);
         answers
@@ -115,11 +144,14 @@ impl<'a> Topology<'a> {
     fn trace_channels(
         &self,
         channel: ChannelName,
-        is_from_client: bool,
+        is_outbound: bool,
     ) -> impl Iterator<Item = ChannelEnd<'a>> {
-        let get_end = move |name| self.channels.get(&(name, is_from_client)).copied();
-        std::iter::successors(get_end(channel), move |end| {
-            get_end(self.get_opposite_end(*end)?.record.joined_channel?)
+        let get_end = move |name, is_outbound| self.channels.get(&(name, is_outbound)).copied();
+        // The direction of the channels changes at a gateway.
+        std::iter::successors(get_end(channel, is_outbound), move |end| {
+            let relay = self.get_opposite_end(*end)?;
+            let next = relay.record.joined_channel?;
+            get_end(next, self.is_outbound_at(next, relay.node))
         })
     }
 

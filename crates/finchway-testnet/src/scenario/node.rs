@@ -165,6 +165,8 @@ pub enum NodeKind {
     Client,
     /// A server whose streams terminate at a `finchway endpoint` on the same host.
     Endpoint,
+    /// A server that a client on the same host publishes as a public hidden service.
+    Service,
     /// A host without a daemon, used as a destination or as the source of a plain TCP flow.
     Server,
 }

@@ -251,7 +251,7 @@ fn validate_path(group: &NodeGroup, nodes: &[Node]) -> Result<(), Rejection> {
             )?;
         }
         require(
-            group.kind != NodeKind::Client || relays.next().is_some(),
+            !matches!(group.kind, NodeKind::Client | NodeKind::Service) || relays.next().is_some(),
             "kind",
             format_args!("a client requires a relay with the role {role}"),
         )?;

@@ -4,12 +4,13 @@
 //! authorities and fallback directories.
 
 use std::fs;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 
 use super::daemon::{Daemon, list_allowed_relays, select_daemons};
-use crate::experiment::System;
+use crate::experiment::{Experiment, System, derive_service_key};
 use crate::network::Port;
 use crate::scenario::{NodeKind, Role};
 
@@ -35,6 +36,7 @@ V3AuthVotingInterval 20
 V3AuthVoteDelay 2
 V3AuthDistDelay 2
 TestingDirAuthVoteGuard *
+TestingDirAuthVoteHSDir *
 AuthDirFastGuarantee 1
 AuthDirVoteStableGuaranteeMinUptime 0
 ConsensusParams cc_alg=2 CircuitPriorityHalflifeMsec=30000
@@ -46,14 +48,16 @@ MaxClientCircuitsPending 1024
 LearnCircuitBuildTimeout 0
 ";
 
+const KEY_FILE_HEADER: &[u8; 32] = b"== ed25519v1-secret: type0 ==\0\0\0";
+
 const CONSENSUS_FILE: &str = "data/cached-microdesc-consensus";
 const INSTALLATION_HINT: &str = "cannot generate Tor's keys; is the `tor` package installed?";
 
-pub(super) fn start_network(daemons: &mut [Daemon], system: System) -> Result<()> {
-    configure_daemons(daemons, system)?;
+pub(super) fn start_network(daemons: &mut [Daemon], experiment: &Experiment) -> Result<()> {
+    configure_daemons(daemons, experiment)?;
     select_daemons(daemons, NodeKind::Authority).try_for_each(Daemon::start)?;
     select_daemons(daemons, NodeKind::Relay).try_for_each(Daemon::start)?;
-    let router_count = daemons.len() - select_daemons(daemons, NodeKind::Client).count();
+    let router_count = daemons.iter().filter(|daemon| is_router(daemon)).count();
     let mut cache_directory = PathBuf::new();
     for authority in select_daemons(daemons, NodeKind::Authority) {
         cache_directory = authority.node.directory.clone();
@@ -72,6 +76,7 @@ pub(super) fn start_network(daemons: &mut [Daemon], system: System) -> Result<()
             NodeKind::Relay,
             &["(enough_dirinfo)", "(circuit_create)", "(done)"][..],
         ),
+        (NodeKind::Service, &["(done)"]),
         (NodeKind::Client, &["(done)"]),
     ] {
         for daemon in select_daemons(daemons, kind) {
@@ -95,13 +100,31 @@ pub(super) fn start_network(daemons: &mut [Daemon], system: System) -> Result<()
     Ok(())
 }
 
-fn configure_daemons(daemons: &mut [Daemon], system: System) -> Result<()> {
+fn is_router(daemon: &Daemon) -> bool {
+    matches!(daemon.get_kind(), NodeKind::Authority | NodeKind::Relay)
+}
+
+/// Writes the service's key, and returns the options that publish it.
+fn configure_service(daemon: &Daemon, seed: u64) -> Result<String> {
+    let directory = daemon.node.directory.join("data/service");
+    fs::DirBuilder::new().mode(0o700).create(&directory)?;
+    let key = derive_service_key(seed, &daemon.node.name);
+    let content = [&KEY_FILE_HEADER[..], key.as_expanded_bytes()].concat();
+    fs::write(directory.join("hs_ed25519_secret_key"), content)?;
+    let address = daemon.host.get_socket_address(Port::LoadServer);
+    let port = address.port();
+    Ok(format!(
+        "HiddenServiceDir {directory:?}\nHiddenServicePort {port} {address}\n"
+    ))
+}
+
+fn configure_daemons(daemons: &mut [Daemon], experiment: &Experiment) -> Result<()> {
     let fingerprints = daemons
         .iter()
         .map(generate_router_keys)
         .collect::<Result<Vec<_>>>()?;
     let mut common_options = COMMON_OPTIONS.to_owned();
-    if system == System::TorTuned {
+    if experiment.system == System::TorTuned {
         common_options += "KISTSockBufSizeFactor 0\n";
     }
     for (daemon, fingerprint) in daemons.iter().zip(&fingerprints) {
@@ -117,6 +140,10 @@ fn configure_daemons(daemons: &mut [Daemon], system: System) -> Result<()> {
     for index in 0..daemons.len() {
         let options = match daemons[index].get_kind() {
             NodeKind::Client => format_client_options(&daemons[index], daemons, &fingerprints),
+            NodeKind::Service => {
+                format_client_options(&daemons[index], daemons, &fingerprints)
+                    + &configure_service(&daemons[index], experiment.seed)?
+            }
             _ => format_router_options(&daemons[index]),
         };
         let node = &mut daemons[index].node;
@@ -168,7 +195,7 @@ fn format_client_options(client: &Daemon, daemons: &[Daemon], fingerprints: &[St
 
 /// Returns the router's fingerprint, which is empty for a client.
 fn generate_router_keys(daemon: &Daemon) -> Result<String> {
-    if daemon.get_kind() == NodeKind::Client {
+    if !is_router(daemon) {
         return Ok(String::new());
     }
     let data_directory = daemon.node.directory.join("data");
