@@ -259,6 +259,11 @@ impl Route {
         self.iter_steps().any(|step| step.to == identity)
     }
 
+    pub fn has_same_relays(&self, other: &Self) -> bool {
+        let get_key = |(role, relay): (HopRole, &Relay)| (role, relay.identity);
+        self.iter_relays().map(get_key).eq(other.iter_relays().map(get_key))
+    }
+
     pub fn count_shared_relays(&self, other: &Self) -> usize {
         let is_shared = |(_, relay): &(_, &Relay)| other.contains_node(relay.identity);
         self.iter_relays().filter(is_shared).count()

@@ -2,12 +2,23 @@
 
 use finchway_protocol::{
     hop::HopRole,
-    onion::Report,
+    identity::Identity, onion::Report,
     reason::{ExtendFailure, RefusalReason, TeardownReason},
 };
 
 use super::circuit_breaker::Cause;
 use crate::route::{Route, Step};
+
+/// Returns the relays that could each have caused a teardown alone, if it is a timeout.
+pub fn list_timeout_suspects(route: &Route, report: Report) -> Option<Vec<Identity>> {
+    let steps = route.iter_steps().map(|step| step.to);
+    match (report.reason, report.position.map(usize::from)) {
+        (TeardownReason::LinkTimeout, None) => Some(steps.take(1).collect()),
+        (TeardownReason::LinkTimeout, Some(position)) => Some(steps.skip(position).take(2).collect()),
+        (TeardownReason::ProbeTimeout, _) => Some(steps.collect()),
+        _ => None,
+    }
+}
 
 /// Returns what a teardown is evidence against. A hop can implicate only itself or its next link.
 pub fn attribute_teardown(route: &Route, report: Report) -> Option<(Step, Cause)> {

@@ -19,7 +19,9 @@ pub struct RouteRequest<'a> {
     pub avoided_routes: Vec<&'a Route>,
     /// The most relays that it may have in common with one of those.
     pub max_shared_count: usize,
-    /// The circuit or build that failed last, perhaps without a report that names the cause.
+    /// If set, no route over other relays is selected.
+pub required_route: Option<&'a Route>,
+/// The circuit or build that failed last, perhaps without a report that names the cause.
     pub failed_route: Option<&'a Route>,
     /// The steps at which other builds for the same streams are waiting.
     pub stalled_steps: Vec<Step>,
@@ -57,7 +59,7 @@ impl RouteRequest<'_> {
         }
         routes.retain(|route| {
             self.iter_shared_counts(route)
-                .all(|count| count <= self.max_shared_count)
+                .all(|count| count <= self.max_shared_count) && self.required_route.is_none_or(|required| required.has_same_relays(route))
         });
         routes.sort_by_cached_key(|route| {
             let penalty = health.compute_penalty(route.iter_steps(), now);

@@ -39,7 +39,11 @@ pub fn plan_next_build(state: &mut State) -> bool {
         state.request_build(id);
         return true;
     };
-    let start_time = group.get_build_time(priority);
+    let mut start_time = group.get_build_time(priority);
+    if let Some(repair) = group.classify_repair(priority) {
+        start_time = start_time.max(state.retry_budget.get_repair_time(repair, state.now));
+    }
+    if super::retry_budget::knob("K_RACE", 0) == 1 && state.retry_budget.get_repair_time(super::retry_budget::Repair::Stream, state.now) > state.now && let Some(build) = group.builds.iter().last() { start_time = start_time.max(build.started_at + Duration::from_secs(1 << group.builds.iter().count())); } // KNOB
     if start_time > state.now {
         state
             .timers
@@ -48,6 +52,31 @@ pub fn plan_next_build(state: &mut State) -> bool {
         plan_build(state, id, priority);
     }
     true
+}
+
+/// Moves a long transfer to the route on which it started, and builds that circuit if necessary.
+pub fn return_to_home_route(state: &mut State, id: GroupId) {
+    if !state.groups[id].may_return_home() {
+        return;
+    }
+    state.groups[id].circuits.start_return();
+    circuits::update_group(state, id, None);
+    let (Some(group), now) = (state.groups.get(id), state.now) else {
+        return;
+    };
+    let Some(route) = group.circuits.get_missing_return_route() else {
+        return;
+    };
+    let guard = &route.get_relay(HopRole::Guard).identity;
+    if group.builds.accepts_build() && state.policy.get_link_state(guard) == Some(LinkState::Connected) {
+        let mut request = group.create_route_request(Priority::Open, LOW_PRIORITY_PROBE_DELAY, now);
+        request.required_route = Some(route);
+        let selection = (state.policy).select_route(&mut state.paths[group.path_id], &request, now);
+        if let Some(route) = selection.route {
+            // A relay that is full refuses this priority, and the transfer stays where it is.
+            start_build(state, id, route, Priority::Open);
+        }
+    }
 }
 
 /// Starts the pending capacity query, if any. It omits the relays of running builds, whose last

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use finchway_scheduler::TokenBucket;
 use finchway_transport::CircuitHealth;
 
-use super::{event::CircuitId, group::GroupKind};
+use super::{event::CircuitId, group::GroupKind, home_route::HomeRoute};
 use crate::{
     policy::Path,
     route::Route,
@@ -22,6 +22,10 @@ const MOVE_BURST_SIZE: f64 = 2.0;
 const MOVES_PER_SECOND: f64 = 0.5;
 const MIN_RETURN_GAIN: Duration = Duration::from_millis(5);
 const MOVE_MARGIN: Duration = Duration::from_millis(100);
+/// When two disjoint circuits stall, two relays have failed or an end is congested. A third circuit
+/// helps only in the first case, so it needs a stall of this length, and is built at most this often.
+const THIRD_CIRCUIT_DELAY: Duration = Duration::from_millis(400);
+const THIRD_CIRCUIT_INTERVAL: Duration = Duration::from_secs(30);
 
 pub struct CircuitSet {
     primary: Option<Circuit>,
@@ -31,6 +35,11 @@ pub struct CircuitSet {
     move_deadline: Option<Instant>,
     /// A stall that ends before this time was not worth its move, so the return needs no reserve for another.
     brief_stall_deadline: Instant,
+    /// Streams leave no open circuit before this time.
+    move_time: Instant,
+    next_third_circuit_time: Instant,
+    has_had_standby: bool,
+    home_route: Option<HomeRoute>,
 }
 
 pub struct Circuit {
@@ -44,7 +53,9 @@ pub struct Circuit {
     was_slow: bool,
     /// When the circuit was last the primary. Relays may count it in full if it ever was.
     active_at: Option<Instant>,
-    built_at: Instant,
+    pub built_at: Instant,
+/// When the current stall began.
+pub stalled_at: Option<Instant>,
 }
 
 /// A circuit's defects, the worst first. A lesser rank is a better circuit.
@@ -63,7 +74,7 @@ impl CircuitSet {
             standby: None,
             move_limit: TokenBucket::new(MOVES_PER_SECOND, MOVE_BURST_SIZE, now),
             move_deadline: None,
-            brief_stall_deadline: now,
+            brief_stall_deadline: now, move_time: now, next_third_circuit_time: now, has_had_standby: false, home_route: None,
         }
     }
 
@@ -84,9 +95,56 @@ impl CircuitSet {
         self.primary.as_ref().is_some_and(Circuit::is_healthy)
     }
 
-    /// Returns whether the set has two circuits, and neither is obsolete.
-    pub fn is_complete(&self) -> bool {
-        self.iter().filter(|circuit| !circuit.is_obsolete).count() == 2
+    pub fn has_stalled_primary(&self) -> bool {
+        (self.primary.iter()).any(|primary| primary.stalled_at.is_some() && !primary.is_obsolete)
+    }
+
+    pub fn has_had_standby(&self) -> bool {
+        self.has_had_standby
+    }
+
+    /// Forgets the routes and standbys of the group's previous streams.
+    pub fn reset_history(&mut self, now: Instant) {
+        self.has_had_standby = self.standby.is_some();
+        self.home_route = (self.primary.as_ref()).map(|primary| HomeRoute::new(primary.route.clone(), now));
+    }
+
+    /// Returns the earliest time for another build, if the set has two circuits that share only
+    /// `min_shared_count` relays and are not obsolete.
+    pub fn get_third_circuit_time(&self, min_shared_count: usize) -> Option<Instant> {
+        if self.count_shared_relays()? != min_shared_count || self.iter().any(|circuit| circuit.is_obsolete) {
+            return None;
+        }
+        let first_stall_time = self.iter().filter_map(|circuit| circuit.stalled_at).min()?;
+        // A healthy standby takes the streams within the limit on moves.
+        let delay = match self.iter().any(Circuit::is_healthy) {
+            true => THIRD_CIRCUIT_INTERVAL,
+            false if super::retry_budget::knob("K_THIRD", 1) == 0 => THIRD_CIRCUIT_INTERVAL, // KNOB
+            false => THIRD_CIRCUIT_DELAY,
+        };
+        Some(self.next_third_circuit_time.max(first_stall_time + delay))
+    }
+
+    /// Keeps the streams on their circuit for `delay`, unless an earlier delay is still running.
+    pub fn delay_moves(&mut self, delay: Duration, now: Instant) {
+        if self.move_time <= now {
+            self.move_time = now + delay;
+        }
+    }
+
+    /// See [`HomeRoute::compute_return_time`].
+    pub fn compute_return_time(&self, now: Instant) -> Option<Instant> {
+        self.home_route.as_ref()?.compute_return_time(now)
+    }
+
+    pub fn start_return(&mut self) {
+        self.home_route.iter_mut().for_each(HomeRoute::start_return);
+    }
+
+    /// Returns the route to which the streams are returning, if no circuit has it.
+    pub fn get_missing_return_route(&self) -> Option<&Route> {
+        let route = self.home_route.as_ref()?.get_return_route()?;
+        (self.iter().all(|circuit| !circuit.route.has_same_relays(route))).then_some(route)
     }
 
     /// Returns whether the primary has a detour, and no standby.
@@ -135,11 +193,13 @@ impl CircuitSet {
         path: &mut Path,
         now: Instant,
     ) {
-        let is_primary = self.primary.iter().any(|primary| primary.id == id);
+        self.home_route.iter_mut().for_each(HomeRoute::cancel_return);
+let is_primary = self.primary.iter().any(|primary| primary.id == id);
         // Streams return to a circuit that has recovered only if they could leave it again.
         let may_return = health == CircuitHealth::Responsive && path.has_slow_move(now);
         if let Some(circuit) = self.iter_mut().find(|circuit| circuit.id == id) {
             circuit.health = health;
+            circuit.stalled_at = (health == CircuitHealth::Stalled).then(|| circuit.stalled_at.unwrap_or(now));
             circuit.was_slow &= !may_return;
             circuit.was_slow |= health == CircuitHealth::Slow && !is_primary;
         }
@@ -175,16 +235,21 @@ impl CircuitSet {
             primary.active_at = Some(now);
         }
         let previous_id = self.primary.as_ref().map(|primary| primary.id);
+        if new_circuit.is_some() && self.iter().filter(|circuit| circuit.stalled_at.is_some()).count() == 2 {
+            self.next_third_circuit_time = now + THIRD_CIRCUIT_INTERVAL;
+        }
         let circuits = [self.primary.take(), self.standby.take(), new_circuit];
         let mut circuits: Vec<_> = circuits.into_iter().flatten().collect();
         if circuits.is_empty() {
             return circuits;
         }
-        let may_move = previous_id.is_none() || self.move_limit.get_tokens(now) >= 1.0;
+        let is_delayed = now < self.move_time;
+let may_move = previous_id.is_none() || (!is_delayed && self.move_limit.get_tokens(now) >= 1.0);
         if may_move {
-            circuits.sort_by_key(Circuit::get_rank);
+            let return_route = self.home_route.as_ref().and_then(HomeRoute::get_return_route);
+            circuits.sort_by_key(|circuit| (circuit.get_rank(), return_route.is_some_and(|route| !route.has_same_relays(&circuit.route))));
         }
-        if may_move || now < self.brief_stall_deadline {
+        if may_move || (!is_delayed && now < self.brief_stall_deadline) {
             if previous_id.is_some_and(|id| id != circuits[0].id) {
                 self.move_limit.charge_tokens(1.0, now);
                 // A new circuit has no round-trip sample yet.
@@ -201,6 +266,11 @@ impl CircuitSet {
             }
         }
         let primary = self.primary.insert(circuits.remove(0));
+        let home_route = (self.home_route).get_or_insert_with(|| HomeRoute::new(primary.route.clone(), now));
+        if home_route.record_primary(&primary.route, now) {
+            // Only a stall reverses this move. The previous circuit is healthy, and would win any race.
+            self.move_deadline = None;
+        }
         circuits.sort_by_key(|circuit| {
             (
                 circuit.get_rank(),
@@ -213,7 +283,7 @@ impl CircuitSet {
             .first()
             .is_some_and(|best| !best.is_obsolete || !primary.is_healthy())
         {
-            self.standby = Some(circuits.remove(0));
+            self.standby = Some(circuits.remove(0)); self.has_had_standby = true;
         }
         circuits
     }
@@ -225,7 +295,7 @@ impl CircuitSet {
             true => now,
             false => self.get_return_time(primary, standby, kind, now)?,
         };
-        Some(self.move_limit.compute_ready_time(1.0, now).max(time))
+        Some(self.move_limit.compute_ready_time(1.0, now).max(time).max(self.move_time))
     }
 
     /// If the streams have left `standby` for a stall that is over, they return at once if it is
@@ -279,7 +349,7 @@ impl Circuit {
             is_obsolete,
             was_slow: false,
             active_at: None,
-            built_at: now,
+            built_at: now, stalled_at: None,
         }
     }
 

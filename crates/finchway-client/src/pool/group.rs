@@ -12,7 +12,7 @@ use super::{
     build_queue::Priority,
     build_set::BuildSet,
     circuit_set::{CircuitSet, MAX_SHARED_RELAY_COUNT},
-    event::{CircuitId, StreamId},
+    event::{CircuitId, StreamId}, retry_budget::Repair,
 };
 use crate::{
     policy::RouteRequest,
@@ -114,7 +114,7 @@ impl Group {
         self.total_stream_count += 1;
         let is_first = self.streams.len() == 1;
         if is_first {
-            (self.standby_time, self.priority) = (now + STANDBY_DELAY, Priority::Open);
+            (self.standby_time, self.priority) = (now + STANDBY_DELAY, Priority::Open); self.circuits.reset_history(now);
         }
         is_first
     }
@@ -178,12 +178,7 @@ impl Group {
             (false, is_healthy) => {
                 (self.kind == GroupKind::Spare && !is_healthy).then_some(Priority::Spare)
             }
-            // The cause is probably at an end, where a third circuit would only add load.
-            (true, false)
-                if circuits.is_complete() && circuits.count_shared_relays() == min_shared_count =>
-            {
-                None
-            }
+            
             (true, false) => Some(self.priority),
             (true, true) => (circuits.get_max_shared_count(None) >= min_shared_count)
                 .then_some(Priority::Standby),
@@ -193,7 +188,8 @@ impl Group {
     /// Returns the earliest time for a build of `priority`.
     pub fn get_build_time(&self, priority: Priority) -> Instant {
         if priority != Priority::Standby {
-            return self.builds.get_retry_time();
+            let retry_time = self.builds.get_retry_time();
+            return (self.circuits.get_third_circuit_time(self.get_min_shared_count())).map_or(retry_time, |time| time.max(retry_time));
         }
         let can_improve = self.circuits.count_shared_relays() != Some(self.get_min_shared_count());
         let standby_time = self
@@ -203,6 +199,22 @@ impl Group {
         self.builds
             .get_retry_time()
             .max(standby_time.unwrap_or(self.standby_time))
+    }
+
+    /// Returns the kind of repair that a build of `priority` is, or `None` if it cannot wait.
+    pub fn classify_repair(&self, priority: Priority) -> Option<Repair> {
+        match priority {
+            Priority::Spare => Some(Repair::Spare),
+            Priority::Standby => self.circuits.has_had_standby().then_some(Repair::Standby),
+            _ if super::retry_budget::knob("K_STALL", 1) == 0 => None, // KNOB
+            _ => self.circuits.has_stalled_primary().then_some(Repair::Stream),
+        }
+    }
+
+    /// Returns whether the group carries a long transfer on a healthy circuit.
+    pub fn may_return_home(&self) -> bool {
+        if super::retry_budget::knob("K_HOME", 1) == 0 { return false; } // KNOB
+        self.kind == GroupKind::Bulk && self.has_streams() && self.circuits.has_healthy_primary()
     }
 
     /// A new standby has to improve on the current one, and any circuit has to differ from those
@@ -224,7 +236,8 @@ impl Group {
             } else {
                 MAX_SHARED_RELAY_COUNT
             },
-            failed_route: self.builds.get_failed_route(),
+            required_route: None,
+failed_route: self.builds.get_failed_route(),
             stalled_steps: self
                 .builds
                 .iter()

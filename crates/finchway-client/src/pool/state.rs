@@ -8,7 +8,7 @@ use super::{
     event::{CircuitId, Effect, StreamId},
     group::{Group, GroupId, GroupKind, PathId},
     group_table::GroupTable,
-    path_table::PathTable,
+    path_table::PathTable, retry_budget::RetryBudget,
     stream_table::StreamTable,
     timers::Timers,
 };
@@ -29,7 +29,8 @@ pub struct State {
     pub paths: PathTable,
     pub groups: GroupTable,
     pub build_queue: BuildQueue,
-    pub stall_timer: StallTimer,
+    pub retry_budget: RetryBudget,
+pub stall_timer: StallTimer,
     pub diagnostics: Diagnostics,
     pub timers: Timers<Timer>,
     pub effects: VecDeque<Effect>,
@@ -39,9 +40,11 @@ pub struct State {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Timer {
     Maintenance,
+Shed, // KNOB
+
     Stream(StreamId),
     Build(GroupId),
-    Move(GroupId),
+    Move(GroupId), Return(GroupId),
 }
 
 impl State {
@@ -54,7 +57,8 @@ impl State {
             paths: PathTable::new(now),
             groups: GroupTable::default(),
             build_queue: BuildQueue::new(now),
-            stall_timer: StallTimer::default(),
+            retry_budget: RetryBudget::default(),
+stall_timer: StallTimer::default(),
             diagnostics: Diagnostics::default(),
             timers: Timers::new(),
             effects: VecDeque::new(),
@@ -113,7 +117,7 @@ impl State {
         }
         self.build_queue.remove_blocked(id);
         self.timers.set_deadline(Timer::Build(id), None);
-        self.timers.set_deadline(Timer::Move(id), None);
+        self.timers.set_deadline(Timer::Move(id), None); self.timers.set_deadline(Timer::Return(id), None);
         self.remove_unused_path(group.path_id);
     }
 
