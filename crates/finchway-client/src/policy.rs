@@ -14,7 +14,8 @@ mod route_candidates;
 mod routing;
 mod state;
 
-pub use self::{ blame::list_timeout_suspects,
+pub use self::{
+    blame::list_timeout_suspects,
     far_end_liveness::UnreachableReport,
     guard_sample::GuardSample,
     guards::{LinkState, Outage},

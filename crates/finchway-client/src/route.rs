@@ -261,7 +261,9 @@ impl Route {
 
     pub fn has_same_relays(&self, other: &Self) -> bool {
         let get_key = |(role, relay): (HopRole, &Relay)| (role, relay.identity);
-        self.iter_relays().map(get_key).eq(other.iter_relays().map(get_key))
+        self.iter_relays()
+            .map(get_key)
+            .eq(other.iter_relays().map(get_key))
     }
 
     pub fn count_shared_relays(&self, other: &Self) -> usize {

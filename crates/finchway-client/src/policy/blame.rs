@@ -2,7 +2,8 @@
 
 use finchway_protocol::{
     hop::HopRole,
-    identity::Identity, onion::Report,
+    identity::Identity,
+    onion::Report,
     reason::{ExtendFailure, RefusalReason, TeardownReason},
 };
 
@@ -14,7 +15,9 @@ pub fn list_timeout_suspects(route: &Route, report: Report) -> Option<Vec<Identi
     let steps = route.iter_steps().map(|step| step.to);
     match (report.reason, report.position.map(usize::from)) {
         (TeardownReason::LinkTimeout, None) => Some(steps.take(1).collect()),
-        (TeardownReason::LinkTimeout, Some(position)) => Some(steps.skip(position).take(2).collect()),
+        (TeardownReason::LinkTimeout, Some(position)) => {
+            Some(steps.skip(position).take(2).collect())
+        }
         (TeardownReason::ProbeTimeout, _) => Some(steps.collect()),
         _ => None,
     }

@@ -20,8 +20,8 @@ pub struct RouteRequest<'a> {
     /// The most relays that it may have in common with one of those.
     pub max_shared_count: usize,
     /// If set, no route over other relays is selected.
-pub required_route: Option<&'a Route>,
-/// The circuit or build that failed last, perhaps without a report that names the cause.
+    pub required_route: Option<&'a Route>,
+    /// The circuit or build that failed last, perhaps without a report that names the cause.
     pub failed_route: Option<&'a Route>,
     /// The steps at which other builds for the same streams are waiting.
     pub stalled_steps: Vec<Step>,
@@ -59,7 +59,10 @@ impl RouteRequest<'_> {
         }
         routes.retain(|route| {
             self.iter_shared_counts(route)
-                .all(|count| count <= self.max_shared_count) && self.required_route.is_none_or(|required| required.has_same_relays(route))
+                .all(|count| count <= self.max_shared_count)
+                && self
+                    .required_route
+                    .is_none_or(|required| required.has_same_relays(route))
         });
         routes.sort_by_cached_key(|route| {
             let penalty = health.compute_penalty(route.iter_steps(), now);

@@ -43,7 +43,6 @@ pub fn plan_next_build(state: &mut State) -> bool {
     if let Some(repair) = group.classify_repair(priority) {
         start_time = start_time.max(state.retry_budget.get_repair_time(repair, state.now));
     }
-    if super::retry_budget::knob("K_RACE", 0) == 1 && state.retry_budget.get_repair_time(super::retry_budget::Repair::Stream, state.now) > state.now && let Some(build) = group.builds.iter().last() { start_time = start_time.max(build.started_at + Duration::from_secs(1 << group.builds.iter().count())); } // KNOB
     if start_time > state.now {
         state
             .timers
@@ -68,7 +67,9 @@ pub fn return_to_home_route(state: &mut State, id: GroupId) {
         return;
     };
     let guard = &route.get_relay(HopRole::Guard).identity;
-    if group.builds.accepts_build() && state.policy.get_link_state(guard) == Some(LinkState::Connected) {
+    if group.builds.accepts_build()
+        && state.policy.get_link_state(guard) == Some(LinkState::Connected)
+    {
         let mut request = group.create_route_request(Priority::Open, LOW_PRIORITY_PROBE_DELAY, now);
         request.required_route = Some(route);
         let selection = (state.policy).select_route(&mut state.paths[group.path_id], &request, now);

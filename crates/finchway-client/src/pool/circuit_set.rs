@@ -23,8 +23,8 @@ const MOVES_PER_SECOND: f64 = 0.5;
 const MIN_RETURN_GAIN: Duration = Duration::from_millis(5);
 const MOVE_MARGIN: Duration = Duration::from_millis(100);
 /// When two disjoint circuits stall, two relays have failed or an end is congested. A third circuit
-/// helps only in the first case, so it needs a stall of this length, and is built at most this often.
-const THIRD_CIRCUIT_DELAY: Duration = Duration::from_millis(400);
+/// helps only in the first case, so both stalls must last this long, and it is built at most this often.
+const THIRD_CIRCUIT_DELAY: Duration = Duration::from_millis(150);
 const THIRD_CIRCUIT_INTERVAL: Duration = Duration::from_secs(30);
 
 pub struct CircuitSet {
@@ -54,8 +54,8 @@ pub struct Circuit {
     /// When the circuit was last the primary. Relays may count it in full if it ever was.
     active_at: Option<Instant>,
     pub built_at: Instant,
-/// When the current stall began.
-pub stalled_at: Option<Instant>,
+    /// When the current stall began.
+    stalled_at: Option<Instant>,
 }
 
 /// A circuit's defects, the worst first. A lesser rank is a better circuit.
@@ -74,7 +74,11 @@ impl CircuitSet {
             standby: None,
             move_limit: TokenBucket::new(MOVES_PER_SECOND, MOVE_BURST_SIZE, now),
             move_deadline: None,
-            brief_stall_deadline: now, move_time: now, next_third_circuit_time: now, has_had_standby: false, home_route: None,
+            brief_stall_deadline: now,
+            move_time: now,
+            next_third_circuit_time: now,
+            has_had_standby: false,
+            home_route: None,
         }
     }
 
@@ -104,31 +108,40 @@ impl CircuitSet {
     }
 
     /// Forgets the routes and standbys of the group's previous streams.
-    pub fn reset_history(&mut self, now: Instant) {
+    pub fn reset_history(&mut self) {
         self.has_had_standby = self.standby.is_some();
-        self.home_route = (self.primary.as_ref()).map(|primary| HomeRoute::new(primary.route.clone(), now));
+        self.home_route =
+            (self.primary.as_ref()).map(|primary| HomeRoute::new(primary.route.clone()));
     }
 
     /// Returns the earliest time for another build, if the set has two circuits that share only
     /// `min_shared_count` relays and are not obsolete.
     pub fn get_third_circuit_time(&self, min_shared_count: usize) -> Option<Instant> {
-        if self.count_shared_relays()? != min_shared_count || self.iter().any(|circuit| circuit.is_obsolete) {
+        if self.count_shared_relays()? != min_shared_count
+            || self.iter().any(|circuit| circuit.is_obsolete)
+        {
             return None;
         }
-        let first_stall_time = self.iter().filter_map(|circuit| circuit.stalled_at).min()?;
+        let stall_time = self.iter().filter_map(|circuit| circuit.stalled_at).max()?;
         // A healthy standby takes the streams within the limit on moves.
         let delay = match self.iter().any(Circuit::is_healthy) {
             true => THIRD_CIRCUIT_INTERVAL,
-            false if super::retry_budget::knob("K_THIRD", 1) == 0 => THIRD_CIRCUIT_INTERVAL, // KNOB
             false => THIRD_CIRCUIT_DELAY,
         };
-        Some(self.next_third_circuit_time.max(first_stall_time + delay))
+        Some(self.next_third_circuit_time.max(stall_time + delay))
     }
 
     /// Keeps the streams on their circuit for `delay`, unless an earlier delay is still running.
     pub fn delay_moves(&mut self, delay: Duration, now: Instant) {
         if self.move_time <= now {
             self.move_time = now + delay;
+        }
+    }
+
+    /// Records that a circuit over `route` was torn down, or has a hop that is shutting down.
+    pub fn record_route_failure(&mut self, route: &Route, now: Instant) {
+        if let Some(home_route) = &mut self.home_route {
+            home_route.record_failure(route, now);
         }
     }
 
@@ -144,7 +157,10 @@ impl CircuitSet {
     /// Returns the route to which the streams are returning, if no circuit has it.
     pub fn get_missing_return_route(&self) -> Option<&Route> {
         let route = self.home_route.as_ref()?.get_return_route()?;
-        (self.iter().all(|circuit| !circuit.route.has_same_relays(route))).then_some(route)
+        (self
+            .iter()
+            .all(|circuit| !circuit.route.has_same_relays(route)))
+        .then_some(route)
     }
 
     /// Returns whether the primary has a detour, and no standby.
@@ -193,13 +209,13 @@ impl CircuitSet {
         path: &mut Path,
         now: Instant,
     ) {
-        self.home_route.iter_mut().for_each(HomeRoute::cancel_return);
-let is_primary = self.primary.iter().any(|primary| primary.id == id);
+        let is_primary = self.primary.iter().any(|primary| primary.id == id);
         // Streams return to a circuit that has recovered only if they could leave it again.
         let may_return = health == CircuitHealth::Responsive && path.has_slow_move(now);
         if let Some(circuit) = self.iter_mut().find(|circuit| circuit.id == id) {
             circuit.health = health;
-            circuit.stalled_at = (health == CircuitHealth::Stalled).then(|| circuit.stalled_at.unwrap_or(now));
+            circuit.stalled_at =
+                (health == CircuitHealth::Stalled).then(|| circuit.stalled_at.unwrap_or(now));
             circuit.was_slow &= !may_return;
             circuit.was_slow |= health == CircuitHealth::Slow && !is_primary;
         }
@@ -235,7 +251,13 @@ let is_primary = self.primary.iter().any(|primary| primary.id == id);
             primary.active_at = Some(now);
         }
         let previous_id = self.primary.as_ref().map(|primary| primary.id);
-        if new_circuit.is_some() && self.iter().filter(|circuit| circuit.stalled_at.is_some()).count() == 2 {
+        if new_circuit.is_some()
+            && self
+                .iter()
+                .filter(|circuit| circuit.stalled_at.is_some())
+                .count()
+                == 2
+        {
             self.next_third_circuit_time = now + THIRD_CIRCUIT_INTERVAL;
         }
         let circuits = [self.primary.take(), self.standby.take(), new_circuit];
@@ -244,10 +266,19 @@ let is_primary = self.primary.iter().any(|primary| primary.id == id);
             return circuits;
         }
         let is_delayed = now < self.move_time;
-let may_move = previous_id.is_none() || (!is_delayed && self.move_limit.get_tokens(now) >= 1.0);
+        let may_move =
+            previous_id.is_none() || (!is_delayed && self.move_limit.get_tokens(now) >= 1.0);
         if may_move {
-            let return_route = self.home_route.as_ref().and_then(HomeRoute::get_return_route);
-            circuits.sort_by_key(|circuit| (circuit.get_rank(), return_route.is_some_and(|route| !route.has_same_relays(&circuit.route))));
+            let return_route = self
+                .home_route
+                .as_ref()
+                .and_then(HomeRoute::get_return_route);
+            circuits.sort_by_key(|circuit| {
+                (
+                    circuit.get_rank(),
+                    return_route.is_some_and(|route| !route.has_same_relays(&circuit.route)),
+                )
+            });
         }
         if may_move || (!is_delayed && now < self.brief_stall_deadline) {
             if previous_id.is_some_and(|id| id != circuits[0].id) {
@@ -266,8 +297,9 @@ let may_move = previous_id.is_none() || (!is_delayed && self.move_limit.get_toke
             }
         }
         let primary = self.primary.insert(circuits.remove(0));
-        let home_route = (self.home_route).get_or_insert_with(|| HomeRoute::new(primary.route.clone(), now));
-        if home_route.record_primary(&primary.route, now) {
+        let home_route =
+            (self.home_route).get_or_insert_with(|| HomeRoute::new(primary.route.clone()));
+        if primary.is_healthy() && home_route.record_primary(&primary.route) {
             // Only a stall reverses this move. The previous circuit is healthy, and would win any race.
             self.move_deadline = None;
         }
@@ -283,7 +315,8 @@ let may_move = previous_id.is_none() || (!is_delayed && self.move_limit.get_toke
             .first()
             .is_some_and(|best| !best.is_obsolete || !primary.is_healthy())
         {
-            self.standby = Some(circuits.remove(0)); self.has_had_standby = true;
+            self.standby = Some(circuits.remove(0));
+            self.has_had_standby = true;
         }
         circuits
     }
@@ -295,7 +328,12 @@ let may_move = previous_id.is_none() || (!is_delayed && self.move_limit.get_toke
             true => now,
             false => self.get_return_time(primary, standby, kind, now)?,
         };
-        Some(self.move_limit.compute_ready_time(1.0, now).max(time).max(self.move_time))
+        Some(
+            self.move_limit
+                .compute_ready_time(1.0, now)
+                .max(time)
+                .max(self.move_time),
+        )
     }
 
     /// If the streams have left `standby` for a stall that is over, they return at once if it is
@@ -349,7 +387,8 @@ impl Circuit {
             is_obsolete,
             was_slow: false,
             active_at: None,
-            built_at: now, stalled_at: None,
+            built_at: now,
+            stalled_at: None,
         }
     }
 

@@ -46,9 +46,11 @@ pub fn handle_event(state: &mut State, id: CircuitId, event: CircuitEvent) {
         }
         CircuitEvent::HopOverdue { position } => {
             if state.groups[group_id].builds.get_failed_route().is_some() {
-    let relays = route.iter_steps().take(position + 1).map(|step| step.to);
-    state.retry_budget.record_failed_repair(&Vec::from_iter(relays), now);
-}
+                let relays = route.iter_steps().take(position + 1).map(|step| step.to);
+                state
+                    .retry_budget
+                    .record_failed_repair(&Vec::from_iter(relays), now);
+            }
             state.build_queue.remove_running(id);
             if let Some(build) = state.groups[group_id].builds.find_build(id) {
                 build.stalled_step = Some(route.get_step(position));
@@ -98,6 +100,9 @@ pub fn handle_event(state: &mut State, id: CircuitId, event: CircuitEvent) {
             (state.groups[group_id].circuits).record_round_trip(id, round_trip);
         }
         CircuitEvent::Draining { position } => {
+            state.groups[group_id]
+                .circuits
+                .record_route_failure(&route, now);
             let failure = ExtendFailure::Refused(RefusalReason::ShuttingDown);
             state
                 .policy
@@ -115,10 +120,12 @@ pub fn handle_event(state: &mut State, id: CircuitId, event: CircuitEvent) {
             mark_obsolete(state, group_id, |circuit| circuit.id == id);
         }
         CircuitEvent::Closed(report) => {
- if let Some(suspects) = list_timeout_suspects(&route, report) {
-    state.retry_budget.record_timeout(&suspects, now);
- }
-if super::retry_budget::knob("K_SHED", 0) == 1 && state.retry_budget.get_repair_time(super::retry_budget::Repair::Spare, now) > now { state.timers.set_deadline(Timer::Shed, Some(now)); } // KNOB
+            state.groups[group_id]
+                .circuits
+                .record_route_failure(&route, now);
+            if let Some(suspects) = list_timeout_suspects(&route, report) {
+                state.retry_budget.record_timeout(&suspects, now);
+            }
 
             state.policy.record_teardown(&route, report, now);
             // Only the far end itself can seal a report with its position.
@@ -192,8 +199,6 @@ fn handle_built(
 }
 
 fn handle_health(state: &mut State, group_id: GroupId, id: CircuitId, health: CircuitHealth) {
-if super::retry_budget::knob("K_LONG", 0) > 0 && health != CircuitHealth::Stalled && let Some(circuit) = state.groups[group_id].circuits.iter().find(|circuit| circuit.id == id) && circuit.stalled_at.is_some_and(|time| (state.now - time).as_millis() as u64 > super::retry_budget::knob("K_LONG", 0)) { state.retry_budget.record_failed_repair(&Vec::from_iter(circuit.route.iter_steps().map(|step| step.to)), state.now); } // KNOB
-
     if health == CircuitHealth::Stalled {
         // A relay that is draining or full admits only a resume.
         let priority = match state.has_opened_stream(group_id) {
@@ -208,7 +213,7 @@ if super::retry_budget::knob("K_LONG", 0) > 0 && health != CircuitHealth::Stalle
     }
     let group = &mut state.groups[group_id];
     (group.circuits).delay_moves(state.retry_budget.get_move_delay(state.now), state.now);
-(group.circuits).record_health(id, health, &mut state.paths[group.path_id], state.now);
+    (group.circuits).record_health(id, health, &mut state.paths[group.path_id], state.now);
     update_group(state, group_id, None);
 }
 
@@ -247,7 +252,8 @@ pub fn update_group(state: &mut State, id: GroupId, new_circuit: Option<Circuit>
                 .get_primary()
                 .is_none_or(|primary| primary.id != *id)
     });
-    let move_time = group.circuits.get_move_time(group.kind, now); let return_time = (group.may_return_home()).then(|| group.circuits.compute_return_time(now));
+    let move_time = group.circuits.get_move_time(group.kind, now);
+    let return_time = (group.may_return_home()).then(|| group.circuits.compute_return_time(now));
     if let (Some(primary), Some(standby)) =
         (group.circuits.get_primary(), group.circuits.get_standby())
     {
@@ -257,7 +263,10 @@ pub fn update_group(state: &mut State, id: GroupId, new_circuit: Option<Circuit>
         };
         state.effects.push_back(effect);
     }
-    state.timers.set_deadline(Timer::Move(id), move_time); state.timers.set_deadline(Timer::Return(id), return_time.flatten());
+    state.timers.set_deadline(Timer::Move(id), move_time);
+    state
+        .timers
+        .set_deadline(Timer::Return(id), return_time.flatten());
     streams::update_group_streams(state, id);
     for circuit in surplus_circuits {
         state.release_circuit(circuit.id);

@@ -129,8 +129,7 @@ impl Pool {
                 Timer::Stream(id) => streams::update_stream(&mut self.state, id),
                 Timer::Move(id) => circuits::update_group(&mut self.state, id, None),
                 Timer::Return(id) => builds::return_to_home_route(&mut self.state, id),
-Timer::Shed => { for id in self.state.groups.get_spares().to_vec() { if self.state.groups[id].circuits.get_primary().is_some() { self.state.remove_group(id); } } } // KNOB
-Timer::Build(id) => self.state.request_build(id),
+                Timer::Build(id) => self.state.request_build(id),
             }
         }
         if self.spare_blocking_error.is_none() {

@@ -12,7 +12,8 @@ use super::{
     build_queue::Priority,
     build_set::BuildSet,
     circuit_set::{CircuitSet, MAX_SHARED_RELAY_COUNT},
-    event::{CircuitId, StreamId}, retry_budget::Repair,
+    event::{CircuitId, StreamId},
+    retry_budget::Repair,
 };
 use crate::{
     policy::RouteRequest,
@@ -114,7 +115,8 @@ impl Group {
         self.total_stream_count += 1;
         let is_first = self.streams.len() == 1;
         if is_first {
-            (self.standby_time, self.priority) = (now + STANDBY_DELAY, Priority::Open); self.circuits.reset_history(now);
+            (self.standby_time, self.priority) = (now + STANDBY_DELAY, Priority::Open);
+            self.circuits.reset_history();
         }
         is_first
     }
@@ -178,7 +180,7 @@ impl Group {
             (false, is_healthy) => {
                 (self.kind == GroupKind::Spare && !is_healthy).then_some(Priority::Spare)
             }
-            
+
             (true, false) => Some(self.priority),
             (true, true) => (circuits.get_max_shared_count(None) >= min_shared_count)
                 .then_some(Priority::Standby),
@@ -189,7 +191,10 @@ impl Group {
     pub fn get_build_time(&self, priority: Priority) -> Instant {
         if priority != Priority::Standby {
             let retry_time = self.builds.get_retry_time();
-            return (self.circuits.get_third_circuit_time(self.get_min_shared_count())).map_or(retry_time, |time| time.max(retry_time));
+            return (self
+                .circuits
+                .get_third_circuit_time(self.get_min_shared_count()))
+            .map_or(retry_time, |time| time.max(retry_time));
         }
         let can_improve = self.circuits.count_shared_relays() != Some(self.get_min_shared_count());
         let standby_time = self
@@ -206,14 +211,15 @@ impl Group {
         match priority {
             Priority::Spare => Some(Repair::Spare),
             Priority::Standby => self.circuits.has_had_standby().then_some(Repair::Standby),
-            _ if super::retry_budget::knob("K_STALL", 1) == 0 => None, // KNOB
-            _ => self.circuits.has_stalled_primary().then_some(Repair::Stream),
+            _ => self
+                .circuits
+                .has_stalled_primary()
+                .then_some(Repair::Stream),
         }
     }
 
     /// Returns whether the group carries a long transfer on a healthy circuit.
     pub fn may_return_home(&self) -> bool {
-        if super::retry_budget::knob("K_HOME", 1) == 0 { return false; } // KNOB
         self.kind == GroupKind::Bulk && self.has_streams() && self.circuits.has_healthy_primary()
     }
 
@@ -237,7 +243,7 @@ impl Group {
                 MAX_SHARED_RELAY_COUNT
             },
             required_route: None,
-failed_route: self.builds.get_failed_route(),
+            failed_route: self.builds.get_failed_route(),
             stalled_steps: self
                 .builds
                 .iter()

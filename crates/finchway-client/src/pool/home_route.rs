@@ -1,41 +1,39 @@
 //! The route on which a group's streams started, and when a long transfer returns to it.
 //!
-//! A fault moves all transfers to the relays that still work, where they would stay and share less
-//! bandwidth. Returning restores the spread without measuring a route, so no relay can steer it.
+//! An outage moves all transfers to the relays that still work, where they would stay and share
+//! less bandwidth. Returning restores their spread without measuring a route, so no relay can steer
+//! it. See `journal/home-routes.md`.
 
 use std::time::{Duration, Instant};
 
 use crate::{backoff::add_jitter, route::Route};
 
-/// How long the group's circuits must be unchanged before a return. It doubles with each return
-/// that does not last.
+/// How long the group's circuits must be unchanged before an attempt to return.
 const MIN_RETURN_DELAY: Duration = Duration::from_secs(2);
-const MAX_RETURN_DELAY: Duration = Duration::from_mins(5);
-/// A return has lasted if the streams stay for this long.
-const STABLE_DURATION: Duration = Duration::from_secs(60);
-/// The attempts to reach a failed route are at least this fraction of its outage apart.
+/// In a long outage, the attempts are apart by its duration divided by this.
 const OUTAGE_DIVISOR: u32 = 10;
 
 pub struct HomeRoute {
     route: Route,
     state: HomeState,
-    return_delay: Duration,
 }
 
 #[derive(Clone, Copy)]
 enum HomeState {
-    Home { since: Instant },
-    Away { since: Instant },
-    /// The streams move as soon as a healthy circuit has the route.
-    Returning { away_since: Instant },
+    /// The streams use the route, or have left it for a stall. That may be a slow relay's fault,
+    /// which a new circuit would not show, so they do not return.
+    Intact,
+    /// A circuit over the route was torn down, or had a hop that is shutting down.
+    Failed { since: Instant },
+    /// As `Failed`, and the streams move as soon as a healthy circuit has the route.
+    Returning { since: Instant },
 }
 
 impl HomeRoute {
-    pub fn new(route: Route, now: Instant) -> Self {
+    pub fn new(route: Route) -> Self {
         Self {
             route,
-            state: HomeState::Home { since: now },
-            return_delay: MIN_RETURN_DELAY,
+            state: HomeState::Intact,
         }
     }
 
@@ -46,48 +44,37 @@ impl HomeRoute {
 
     /// Returns when the next attempt to return is due, if the group's circuits do not change.
     pub fn compute_return_time(&self, now: Instant) -> Option<Instant> {
-        let outage = now - self.get_away_since()?;
-        Some(now + add_jitter(self.return_delay.max(outage / OUTAGE_DIVISOR)))
+        let outage = now - self.get_failure_time()?;
+        Some(now + add_jitter(MIN_RETURN_DELAY.max(outage / OUTAGE_DIVISOR)))
+    }
+
+    pub fn record_failure(&mut self, route: &Route, now: Instant) {
+        if self.route.has_same_relays(route) {
+            let since = self.get_failure_time().unwrap_or(now);
+            self.state = HomeState::Failed { since };
+        }
     }
 
     pub fn start_return(&mut self) {
-        if let HomeState::Away { since } = self.state {
-            self.state = HomeState::Returning { away_since: since };
+        if let Some(since) = self.get_failure_time() {
+            self.state = HomeState::Returning { since };
         }
     }
 
-    pub fn cancel_return(&mut self) {
-        if let Some(since) = self.get_away_since() {
-            self.state = HomeState::Away { since };
-        }
+    /// Records that the streams are on a healthy circuit over `route`. Returns whether that
+    /// completes a return.
+    pub fn record_primary(&mut self, route: &Route) -> bool {
+        self.route.has_same_relays(route)
+            && matches!(
+                std::mem::replace(&mut self.state, HomeState::Intact),
+                HomeState::Returning { .. }
+            )
     }
 
-    /// Records the `route` of the group's primary. Returns whether that completes a return.
-    pub fn record_primary(&mut self, route: &Route, now: Instant) -> bool {
-        let is_home = self.route.has_same_relays(route);
-        let is_return = is_home && self.get_return_route().is_some();
-        if is_return {
-            self.return_delay = MAX_RETURN_DELAY.min(2 * self.return_delay);
-        }
+    fn get_failure_time(&self) -> Option<Instant> {
         match self.state {
-            HomeState::Home { since } if !is_home => {
-                if now - since >= STABLE_DURATION {
-                    self.return_delay = MIN_RETURN_DELAY;
-                }
-                self.state = HomeState::Away { since: now };
-            }
-            HomeState::Away { .. } | HomeState::Returning { .. } if is_home => {
-                self.state = HomeState::Home { since: now };
-            }
-            _ => {}
-        }
-        is_return
-    }
-
-    fn get_away_since(&self) -> Option<Instant> {
-        match self.state {
-            HomeState::Home { .. } => None,
-            HomeState::Away { since } | HomeState::Returning { away_since: since } => Some(since),
+            HomeState::Intact => None,
+            HomeState::Failed { since } | HomeState::Returning { since } => Some(since),
         }
     }
 }

@@ -46,9 +46,9 @@ impl GuardLinks {
                     .set_link_state(guard, Some(LinkState::Connected), now)
             }
             GuardEvent::Down => {
- if state.policy.get_link_state(&guard) == Some(LinkState::Reconnecting) {
-    state.retry_budget.record_failed_repair(&[guard], now);
- }
+                if state.policy.get_link_state(&guard) == Some(LinkState::Reconnecting) {
+                    state.retry_budget.record_failed_repair(&[guard], now);
+                }
                 state
                     .policy
                     .set_link_state(guard, Some(LinkState::Down), now);

@@ -13,22 +13,18 @@ use crate::backoff::add_jitter;
 /// A teardown follows its fault by this long, so teardowns that are closer had simultaneous causes.
 const CORRELATION_WINDOW: Duration = Duration::from_secs(3);
 /// The bounds of the delay from the latest timeout to the next standby. A congested line takes
-/// about 10 s to deliver the resumes and the data that a fault has held up.
-const MIN_DELAY: Duration = Duration::from_secs(8);
+/// about 12 s to deliver the resumes and the data that a fault has held up.
+const MIN_DELAY: Duration = Duration::from_secs(16);
 const MAX_DELAY: Duration = Duration::from_secs(32);
 /// The delay doubles at most this often, because one fault ends many circuits.
 const MIN_DOUBLING_INTERVAL: Duration = Duration::from_secs(2);
 /// Leaves half of the second within which a stream has to make progress.
 const MOVE_DELAY: Duration = Duration::from_millis(500);
 
-pub fn knob(name: &str, default: u64) -> u64 { // KNOB
-    std::env::var(name).map_or(default, |text| text.parse().unwrap()) // KNOB
-} // KNOB
-
 /// A build that can wait. Earlier variants wait less.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Repair {
-    /// A further circuit for streams whose circuit has stalled, and is not yet torn down.
+    /// A further circuit for streams whose circuit has stalled and is not yet torn down.
     Stream,
     /// A standby for a group that has had one.
     Standby,
@@ -87,7 +83,6 @@ impl RetryBudget {
 
     /// Returns how long streams stay on a stalled circuit although they have a standby.
     pub fn get_move_delay(&self, now: Instant) -> Duration {
-        if knob("K_MOVE", 1) == 0 { return Duration::ZERO; } // KNOB
         match self.get_repair_time(Repair::Stream, now) > now {
             true => MOVE_DELAY,
             false => Duration::ZERO,
@@ -127,8 +122,6 @@ impl Backoff {
             spare_time: now,
             is_congested: false,
         };
-        backoff.delay = Duration::from_secs(knob("K_HOLD", 8)); // KNOB
-        backoff.is_congested = knob("K_CONG", 0) == 1; // KNOB
         backoff.extend(now);
         backoff
     }

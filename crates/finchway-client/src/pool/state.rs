@@ -8,7 +8,8 @@ use super::{
     event::{CircuitId, Effect, StreamId},
     group::{Group, GroupId, GroupKind, PathId},
     group_table::GroupTable,
-    path_table::PathTable, retry_budget::RetryBudget,
+    path_table::PathTable,
+    retry_budget::RetryBudget,
     stream_table::StreamTable,
     timers::Timers,
 };
@@ -30,7 +31,7 @@ pub struct State {
     pub groups: GroupTable,
     pub build_queue: BuildQueue,
     pub retry_budget: RetryBudget,
-pub stall_timer: StallTimer,
+    pub stall_timer: StallTimer,
     pub diagnostics: Diagnostics,
     pub timers: Timers<Timer>,
     pub effects: VecDeque<Effect>,
@@ -40,11 +41,11 @@ pub stall_timer: StallTimer,
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Timer {
     Maintenance,
-Shed, // KNOB
 
     Stream(StreamId),
     Build(GroupId),
-    Move(GroupId), Return(GroupId),
+    Move(GroupId),
+    Return(GroupId),
 }
 
 impl State {
@@ -58,7 +59,7 @@ impl State {
             groups: GroupTable::default(),
             build_queue: BuildQueue::new(now),
             retry_budget: RetryBudget::default(),
-stall_timer: StallTimer::default(),
+            stall_timer: StallTimer::default(),
             diagnostics: Diagnostics::default(),
             timers: Timers::new(),
             effects: VecDeque::new(),
@@ -117,7 +118,8 @@ stall_timer: StallTimer::default(),
         }
         self.build_queue.remove_blocked(id);
         self.timers.set_deadline(Timer::Build(id), None);
-        self.timers.set_deadline(Timer::Move(id), None); self.timers.set_deadline(Timer::Return(id), None);
+        self.timers.set_deadline(Timer::Move(id), None);
+        self.timers.set_deadline(Timer::Return(id), None);
         self.remove_unused_path(group.path_id);
     }
 

@@ -7,6 +7,7 @@ mod guard_sample;
 mod guards;
 pub mod network;
 mod paths;
+mod recovery;
 mod relay_changes;
 mod repeated_requests;
 mod simulation;

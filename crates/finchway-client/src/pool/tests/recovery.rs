@@ -1,0 +1,173 @@
+//! The backoff of repairs, and what follows the failure of several relays.
+
+use finchway_protocol::{hop::HopRole, reason::TeardownReason};
+use finchway_transport::{CircuitHealth, StreamEvent};
+
+use super::simulation::{SILENT, STOPPED, Simulation};
+use crate::{
+    pool::event::{CircuitEvent, Event},
+    status::CircuitState,
+};
+
+const STALLED: CircuitEvent = CircuitEvent::Health(CircuitHealth::Stalled);
+
+/// Returns a client with an open stream, whose index is 0. Failed links time out.
+fn start_with_stream() -> Simulation {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    simulation.teardown_reason = TeardownReason::LinkTimeout;
+    simulation.open_stream(0);
+    simulation
+}
+
+/// Lets the links to both guards time out together, and waits for the stream to resume.
+fn interrupt_both_guards(simulation: &mut Simulation) {
+    simulation.send_batch(|simulation| simulation.set_offline(true));
+    simulation.set_offline(false);
+    simulation.advance_time(1.0);
+    assert!(simulation.streams[0].is_open);
+}
+
+/// Returns the numbers of standby and spare circuits.
+fn count_unused_circuits(simulation: &Simulation) -> [usize; 2] {
+    let circuits = simulation.pool.list_circuits(simulation.now);
+    [CircuitState::Standby, CircuitState::Spare].map(|state| {
+        circuits
+            .iter()
+            .filter(|circuit| circuit.state == state)
+            .count()
+    })
+}
+
+#[test]
+fn timeouts_of_single_relays_a_few_seconds_apart_delay_no_repair() {
+    let mut simulation = start_with_stream();
+    for role in [HopRole::Middle, HopRole::Guard, HopRole::Middle] {
+        let relay = simulation.get_relay(0, role);
+        simulation.fail_node(relay, SILENT);
+        simulation.advance_time(2.0);
+        assert!(simulation.streams[0].is_open);
+        assert_eq!(count_unused_circuits(&simulation), [1, 2]);
+        simulation.faults.clear();
+        simulation.advance_time(4.0);
+    }
+}
+
+#[test]
+fn timeouts_without_a_common_relay_delay_standbys_and_then_spares() {
+    let mut simulation = start_with_stream();
+    interrupt_both_guards(&mut simulation);
+    let mut counts = Vec::new();
+    for second in 0..50 {
+        counts.push(count_unused_circuits(&simulation));
+        assert!(second > 6 || counts[second] == [0, 0]);
+        simulation.advance_time(1.0);
+    }
+    counts.dedup();
+    assert_eq!(counts[..2], [[0, 0], [1, 0]]);
+    assert_eq!(counts.last(), Some(&[1, 2]));
+}
+
+#[test]
+fn closed_links_start_no_backoff() {
+    let mut simulation = start_with_stream();
+    simulation.teardown_reason = TeardownReason::LinkClosed;
+    interrupt_both_guards(&mut simulation);
+    assert_eq!(count_unused_circuits(&simulation), [1, 2]);
+}
+
+#[test]
+fn backoff_delays_neither_a_new_stream_nor_its_first_standby() {
+    let mut simulation = start_with_stream();
+    interrupt_both_guards(&mut simulation);
+    simulation.open_stream(1);
+    assert_eq!(count_unused_circuits(&simulation), [1, 0]);
+}
+
+#[test]
+fn stall_of_a_repair_builds_no_circuit_and_delays_a_move_by_half_a_second() {
+    let mut simulation = start_with_stream();
+    interrupt_both_guards(&mut simulation);
+    let index = simulation.open_stream(1);
+    let circuit_id = simulation.streams[index].circuit_id;
+    simulation.routes.clear();
+    simulation.send_circuit_event(0, STALLED);
+    simulation.send_circuit_event(index, STALLED);
+    simulation.advance_time(0.4);
+    assert_eq!(simulation.streams[index].circuit_id, circuit_id);
+    simulation.advance_time(0.1);
+    assert_ne!(simulation.streams[index].circuit_id, circuit_id);
+    simulation.advance_time(2.0);
+    assert!(simulation.routes.is_empty());
+    // A teardown is still repaired at once.
+    interrupt_both_guards(&mut simulation);
+}
+
+#[test]
+fn stream_leaves_two_stalled_circuits_before_their_teardown_once_in_a_while() {
+    let mut simulation = start_with_stream();
+    simulation.send_circuit_event(0, STALLED);
+    let middle = simulation.get_relay(0, HopRole::Middle);
+    simulation.faults.insert(middle, SILENT);
+    simulation.send_circuit_event(0, STALLED);
+    simulation.advance_time(0.8);
+    assert!(simulation.streams[0].is_open);
+    assert_ne!(simulation.get_relay(0, HopRole::Middle), middle);
+
+    // If the third circuit stalls too, the cause is at an end.
+    simulation.faults.clear();
+    simulation.advance_time(2.0);
+    simulation.routes.clear();
+    simulation.send_circuit_event(0, STALLED);
+    simulation.advance_time(2.0);
+    assert!(simulation.routes.is_empty());
+}
+
+#[test]
+fn only_a_transfer_returns_to_its_route_after_an_outage() {
+    for (role, fault) in [
+        (HopRole::Guard, SILENT),
+        (HopRole::Middle, SILENT),
+        (HopRole::Middle, STOPPED),
+    ] {
+        for is_transfer in [true, false] {
+            let mut simulation = start_with_stream();
+            if is_transfer {
+                simulation.send_stream_event(0, StreamEvent::SustainedBulk);
+            }
+            let relays = simulation.get_relays(0);
+            simulation.fail_node(simulation.get_relay(0, role), fault);
+            simulation.advance_time(10.0);
+            assert_ne!(simulation.get_relays(0), relays);
+            simulation.faults.clear();
+            simulation.advance_time(8.0);
+            assert_eq!(simulation.get_relays(0) == relays, is_transfer);
+            assert!(simulation.streams[0].is_open);
+            assert_eq!(count_unused_circuits(&simulation)[0], 1);
+        }
+    }
+}
+
+#[test]
+fn transfer_does_not_return_to_a_route_that_has_only_stalled() {
+    let mut simulation = start_with_stream();
+    simulation.send_stream_event(0, StreamEvent::SustainedBulk);
+    let circuit_id = simulation.streams[0].circuit_id.unwrap();
+    simulation.send_circuit_event(0, STALLED);
+    simulation.advance_time(1.0);
+    let event = CircuitEvent::Health(CircuitHealth::Responsive);
+    simulation.send_event(Event::Circuit(circuit_id, event));
+    simulation.advance_time(30.0);
+    assert_ne!(simulation.streams[0].circuit_id, Some(circuit_id));
+}
+
+#[test]
+fn attempts_to_return_to_a_stopped_middle_become_rare() {
+    let mut simulation = start_with_stream();
+    simulation.send_stream_event(0, StreamEvent::SustainedBulk);
+    let middle = simulation.get_relay(0, HopRole::Middle);
+    simulation.fail_node(middle, STOPPED);
+    simulation.advance_time(300.0);
+    simulation.routes.clear();
+    simulation.advance_time(100.0);
+    assert!((1..=8).contains(&simulation.routes.len()));
+}

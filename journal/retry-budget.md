@@ -1,0 +1,93 @@
+# Backing off repairs
+
+## Problem
+
+In `shared-line`, four guards with 72 chatting clients use 55% of one 2 Mbit/s line. It falls to a tenth for 5 s. In 0.3.0 it then stayed full until the end of every run, with a median exchange
+of 7 to 11 s, about 200 drops and 45 builds a second.
+
+The loop has three parts. A lost heartbeat sends a stall notice along every circuit of its link, and both ends probe: 12 cells in 6 s for each circuit. For all 288 circuits that alone is, by calculation, more than the line.
+A queue of 80 ms moves a stream, which resends its data over the same line. And after each teardown a client rebuilds a primary, a standby and two spares, which restores the first load.
+
+A prototype had tried unconditional dampers (its figures, on 0.3.0):
+
+| Dampers | Runs that recovered |
+|---|---|
+| Slower heartbeats; no probes on unused circuits; those with a 0.5 s longer probe timeout | 0 of 1 each |
+| No standby or spare for 15 to 30 s after any teardown or late handshake | 0 of 2 |
+| That, and the longer probe timeout | 1 of 2, after 27 s |
+| That, and no probes on unused circuits | 4 of 4, after 13 to 27 s |
+| The delay of standbys, and slower heartbeats | 2 of 2, after 7 and 9 s |
+
+Each of them slows an ordinary failover or weakens the 5 s teardown. So the question was how a client can tell congestion from the failure of a relay.
+
+## Decision
+
+A timeout names the relays that could each have caused it: the guard, the two ends of a link, or the whole route. The client intersects these sets for 3 s after a timeout, also with the late handshakes of its repairs.
+**An empty intersection starts the backoff.** One failed relay is in every set, and closed connections are not counted, so neither a pause nor a kill starts it.
+
+Standbys then wait for 16 s, or 32 s if timeouts continue, and spares for twice that. Only when a circuit *built during* the backoff stalls do streams wait too: 0.5 s for a move, and until the teardown for a new circuit.
+That second step separates congestion from a provider's outage, in which new circuits work.
+
+A token bucket for the client did not fit. Here a client must withhold three builds, while a client with 1,000 streams needs 500 after one relay's failure.
+
+## What was tried
+
+Virtual time on Linux 6.12. The figure is the time from the end of the fault until the p99 stays within 10 ms of its earlier value. Runs ended 21 to 34 s after the fault.
+
+| Variant | Recovery, s |
+|---|---|
+| Delay of 4 s, doubling to 16; moves delayed by 0.5 s | None (1 run) |
+| That, closing spares, and spacing racing builds | None (1) |
+| That delay, and no replacement of a stalled circuit | None (4, with and without closing spares and standbys) |
+| The same with a fixed 20 s | 13.7, 12.2 |
+| Also closing spares and standbys at the start | 11.5, 11.3 |
+| Only teardowns start the backoff; delay of 8 s, with or without spaced racing builds | None (2) |
+| The same with 16 s | None within 24 s, but the median was back (1) |
+| Late handshakes after a teardown count too; 16 s; spaced racing builds | 12.6 |
+| That, with streams delayed from the start and no third circuits | 12.6 |
+| That, closing spares, and counting stalls of over 0.5 s | 15.7 |
+| **Without the spacing, which is what the client does** | 13.0 |
+
+- **The delay must outlast the backlog.** A client sees a timeout only every 10 s or so, so a delay of 4 s ended and the client rebuilt: 144 standby and 116 spare builds against 143 for resumes. I had expected the doubling to find the right length.
+- **Nearly every client must back off.** One that keeps four circuits causes four times the probes. With late handshakes, 71 of 72 did.
+- Late handshakes cannot start a backoff by themselves. A busy client behind a slow uplink has them all the time, through both guards. This is by reading; it was not run.
+- Closing unused circuits and spacing racing builds were within the noise, and are not in the client.
+
+RESULTS
+
+## Cost to a single relay's failure
+
+The first 44 s of `failover`, one run each:
+
+| Variant | Added p99, ms | Longest gap, ms |
+|---|--:|--:|
+| The backoff above | 243 | 378 |
+| Also delaying a group's moves after both of its circuits stalled | 251 | 401 |
+| Also after a stall that ended before the move was confirmed | **656** | 385 |
+
+A saturated network has needless moves all the time, so they must not delay the next one. Neither rule could prevent the collapse without a fault, and both were dropped.
+
+## A third circuit
+
+A client used to build nothing while its primary and a disjoint standby both stalled, since the cause is usually at an end. When a provider fails, it is often two relays, and the stream waited for the teardown.
+Now it builds a third circuit, once in 30 s. In `provider-outage`, 40% of the guards and middles are cut off:
+
+| | Excess p99, ms | Slowest exchange of each session that waited over 0.5 s |
+|---|--:|---|
+| Without | 2,241 | 16 at 1.9 to 3.7 s |
+| With, two runs | 766; 1,499 | 13 at 0.7 to 1.6 s and 2 at up to 3.4 s; 15 at 0.8 to 1.7 s and 5 at up to 3.5 s |
+
+A tenth of the clients should lose both guards, which fits the second group, but the records do not say which did. The first group misses a target of 1.5 s slightly: two stalls take 0.6 s to detect, a build and a resume 0.35 s,
+and each attempt through a failed relay another 0.35 s. These runs waited 400 ms from the first stall; the client now waits 150 ms from the second.
+
+## Feedback loops
+
+| Loop | Bound |
+|---|---|
+| Teardown, rebuild, more probes | The backoff: one circuit for each group |
+| Stall, replacement circuit, more load | None is built once a repair has stalled; otherwise 16 at once, then one a second |
+| Stall, move, resent data | Two at once, then one in 2 s; 0.5 s later in a backoff |
+| Two stalls, third circuit | One in 30 s |
+| Late handshake, racing build | Six for each group; the timeout follows the handshakes' durations |
+| Refusal, retry | One probe for each relay and 0.3 s |
+| Lost heartbeat, notice, probes, more loss | One notice for each circuit in 3 s. **That is not below the line's capacity**, so it ends only with the teardowns |
