@@ -31,4 +31,10 @@ A transfer that left a degraded relay would also go back, and by reading stay th
 So a transfer returns only if a circuit over its route was **torn down, or had a hop that shut down**. That needs no doubling, and costs the fourth row's gain: faults of under 2.75 s still leave downloads where they moved.
 Carrying the tolerated gap over to the new circuit would allow both. For uploads the far end holds that value, so it needs a protocol extension.
 
-RESULTS
+With that rule, goodput in `transient-faults` was back at 90% after these times, in one run each:
+
+| Case | s |
+|---|--:|
+| `restart`, `pause`, `loss20` | 6.5, 5.5, 4.5 |
+| `partition` | It stayed at 85 to 92% for the remaining 12 s |
+| `delay1000` | It was at 72% after 10 s, and at 100% after 16 s, in the last sample |

@@ -53,7 +53,10 @@ Virtual time on Linux 6.12. The figure is the time from the end of the fault unt
 - Late handshakes cannot start a backoff by themselves. A busy client behind a slow uplink has them all the time, through both guards. This is by reading; it was not run.
 - Closing unused circuits and spacing racing builds were within the noise, and are not in the client.
 
-RESULTS
+The other cases, one run each: 20% of loss 8.6 s, 1 s of delay 10.7 s, and a line of 3 Mbit/s 4.9 s. The commit "Try dampers for repairs, and returns to a transfer's route" has the later variants.
+
+**Not fixed: the collapse without a fault.** In a trace, eight exchanges began within 0.2 s and queued for 80 ms. About every exchange then moved once, which filled the FIFO within a second, and the first losses started the notices.
+These are each client's *first* moves, so no backoff can see them coming. It happened in one of three seeds with the backoff, which then ends it. Preventing it takes cheaper probes after a notice, or fewer heartbeats.
 
 ## Cost to a single relay's failure
 
