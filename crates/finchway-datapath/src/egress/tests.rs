@@ -51,7 +51,10 @@ fn links_with_one_socket_index_on_two_workers_are_different_links() {
         (0..2).for_each(|_| egress.set_input_delay(0, delay, now));
         uplink.get_downlink_delay(now)
     });
-    assert_eq!(Vec::from_iter(shared_delays), [Duration::ZERO, delay]);
+    assert_eq!(
+        Vec::from_iter(shared_delays),
+        [Duration::ZERO, delay - TICK]
+    );
 }
 
 #[test]
