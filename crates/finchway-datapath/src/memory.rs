@@ -5,7 +5,7 @@
 //! elastic part yields to it. As the total rises, growth stops first, then admission refuses, and only
 //! then is anything closed that still makes progress.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use finchway_protocol::stream::{
     ACKNOWLEDGEMENT_THRESHOLD, MIN_READ_BYTES, StreamSender, WindowMemory,
@@ -25,6 +25,10 @@ const MAX_ELASTIC_PERCENT: usize = 50;
 const MAX_GROWTH_PERCENT: usize = 70;
 const MAX_RESEND_PERCENT: usize = 75;
 const MAX_ADMISSION_PERCENT: usize = 80;
+
+/// While the kernel restricts all sockets, streams are refused from this part of its threshold. Below it,
+/// other programs cause the pressure, and refusing would not end that.
+const MAX_TCP_PRESSURE_PERCENT: usize = 25;
 
 /// What a stream holds at most for its peer without spare memory: it reads once more below one read.
 const MIN_RESEND_BUFFER_BYTES: usize = 2 * MIN_READ_BYTES;
@@ -73,11 +77,15 @@ impl<T: Send + Sync> Reservation for std::sync::Arc<T> {}
 /// A stream's receive window takes at most this part of the elastic memory, and less as that fills.
 const WINDOW_DIVISOR: f64 = 16.0;
 
-/// The window that a stream which keeps moving may have beyond its share: 40 Mbit/s over 100 ms.
-const MAX_PROVEN_WINDOW_BYTES: usize = 512 * 1024;
+/// The TCP window that a stream which keeps moving may have beyond its share: 40 Mbit/s over 100 ms.
+const MAX_MOVING_WINDOW_BYTES: usize = 512 * 1024;
 
 /// Holders that have stalled may keep this part of the elastic memory.
 const MAX_STALLED_PERCENT: usize = 80;
+
+/// The use of the elastic memory up to which each [`MemoryPressure`] lasts.
+const LOW_PRESSURE_PERCENT: usize = 60;
+const MODERATE_PRESSURE_PERCENT: usize = 75;
 
 /// How much memory is left for a stream's backlog.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -95,6 +103,7 @@ pub(crate) enum MemoryPressure {
 pub(crate) struct MemoryBudget {
     limit: AtomicUsize,
     tcp_limit: AtomicUsize,
+    has_tcp_pressure: AtomicBool,
     used: AtomicUsize,
     reserved: AtomicUsize,
     socket: AtomicUsize,
@@ -106,7 +115,7 @@ impl MemoryBudget {
     pub fn new(limit: u64) -> Self {
         let budget = Self::default();
         budget.set_limit(limit);
-        budget.set_tcp_limit(u64::MAX);
+        budget.set_tcp_limit(u64::MAX, false);
         budget
     }
 
@@ -115,7 +124,8 @@ impl MemoryBudget {
             .store(limit.try_into().unwrap_or(usize::MAX), Relaxed);
     }
 
-    pub fn set_tcp_limit(&self, tcp_limit: u64) {
+    pub fn set_tcp_limit(&self, tcp_limit: u64, has_pressure: bool) {
+        self.has_tcp_pressure.store(has_pressure, Relaxed);
         self.tcp_limit
             .store(tcp_limit.try_into().unwrap_or(usize::MAX), Relaxed);
     }
@@ -124,6 +134,7 @@ impl MemoryBudget {
         MemoryTotals {
             limit: self.limit.load(Relaxed),
             tcp_limit: self.tcp_limit.load(Relaxed),
+            has_tcp_pressure: self.has_tcp_pressure.load(Relaxed),
             used: self.used.load(Relaxed),
             reserved: self.reserved.load(Relaxed),
             socket: self.socket.load(Relaxed),
@@ -139,6 +150,7 @@ pub(crate) struct MemoryTotals {
     pub limit: usize,
     /// The kernel's memory for TCP above which it restricts all sockets of the host.
     tcp_limit: usize,
+    has_tcp_pressure: bool,
     used: usize,
     reserved: usize,
     pub socket: usize,
@@ -152,8 +164,12 @@ impl MemoryTotals {
     }
 
     pub fn admits_stream(&self) -> bool {
+        let tcp_percent = match self.has_tcp_pressure {
+            true => MAX_TCP_PRESSURE_PERCENT,
+            false => MAX_ADMISSION_PERCENT,
+        };
         self.sum_elastic_bytes() < self.compute_elastic_limit(MAX_ADMISSION_PERCENT)
-            && self.socket < self.tcp_limit / 100 * MAX_ADMISSION_PERCENT
+            && self.socket < self.tcp_limit / 100 * tcp_percent
     }
 
     /// Returns the elastic memory at which the total reaches `percent` of the limit.
@@ -288,7 +304,8 @@ impl MemoryAccount {
     /// Returns how much the socket of a stream that holds `charge` may enlarge its receive window. It does
     /// so only while the circuit takes all input.
     pub fn get_spare_window_bytes(&self, charge: Charge) -> usize {
-        self.get_window_memory(charge, usize::MAX).spare_bytes
+        let window_bytes = self.compute_growth_share().min(MAX_MOVING_WINDOW_BYTES);
+        (self.compute_unused_share(charge)).max(window_bytes.saturating_sub(charge.socket))
     }
 
     /// Returns how many bytes `sender` may take from its socket now.
@@ -296,6 +313,11 @@ impl MemoryAccount {
         let buffered_bytes = sender.get_buffered_bytes();
         let compute_spare_bytes = |pool: Pool| pool.compute_share().saturating_sub(buffered_bytes);
         let mut spare_bytes = compute_spare_bytes(self.get_elastic_pool());
+        // Only reading ahead enlarges such a buffer for long, and a share would end that when it is needed.
+        if sender.is_acknowledged_on_receipt() && self.are_windows_below(MODERATE_PRESSURE_PERCENT)
+        {
+            spare_bytes = self.get_spare_bytes();
+        }
         let pool = Pool::new(
             self.totals.compute_elastic_limit(MAX_RESEND_PERCENT),
             self.totals.sum_elastic_bytes(),
@@ -316,15 +338,12 @@ impl MemoryAccount {
     }
 
     /// Returns the memory for the receive window of a stream that holds `charge`. Up to `proven_bytes`, a
-    /// reader that keeps up may use the memory that backlogs cannot take.
+    /// reader that keeps up has its base window from the memory that backlogs cannot take.
     pub fn get_window_memory(&self, charge: Charge, proven_bytes: usize) -> WindowMemory {
-        let shares = self.get_growth_pools().map(Pool::compute_share);
-        let window_bytes =
-            (shares.into_iter()).fold(proven_bytes.min(MAX_PROVEN_WINDOW_BYTES), usize::min);
+        let proven_bytes = proven_bytes.min(self.compute_growth_share());
         WindowMemory {
-            max_base_bytes: self.get_base_window_limit(),
-            spare_bytes: (self.compute_unused_share(charge))
-                .max(window_bytes.saturating_sub(charge.socket)),
+            max_base_bytes: self.get_base_window_limit().max(proven_bytes),
+            spare_bytes: self.compute_unused_share(charge),
         }
     }
 
@@ -346,9 +365,11 @@ impl MemoryAccount {
     /// Returns the pressure on a stream that holds `charge`. Backlogs stop growing, and then shrink,
     /// before stalled holders would be closed.
     pub fn compute_pressure(&self, charge: Charge) -> MemoryPressure {
-        if self.are_windows_below(60) {
+        if self.are_windows_below(LOW_PRESSURE_PERCENT) {
             MemoryPressure::Low
-        } else if self.are_windows_below(75) || self.compute_unused_share(charge) > 0 {
+        } else if self.are_windows_below(MODERATE_PRESSURE_PERCENT)
+            || self.compute_unused_share(charge) > 0
+        {
             MemoryPressure::Moderate
         } else {
             MemoryPressure::High
@@ -398,6 +419,11 @@ impl MemoryAccount {
             return 0;
         }
         compute_part(used - limit / 10 * 9, self.own.used, used)
+    }
+
+    fn compute_growth_share(&self) -> usize {
+        let [elastic_share, tcp_share] = self.get_growth_pools().map(Pool::compute_share);
+        elastic_share.min(tcp_share)
     }
 
     fn compute_unused_share(&self, charge: Charge) -> usize {

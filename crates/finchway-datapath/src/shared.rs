@@ -123,9 +123,10 @@ impl Shared {
         self.memory.set_limit(max_queue_memory);
     }
 
-    /// Sets the kernel's memory for TCP above which it restricts all sockets of the host.
-    pub fn set_tcp_memory_limit(&self, byte_count: u64) {
-        self.memory.set_tcp_limit(byte_count);
+    /// Sets the kernel's memory for TCP above which it restricts all sockets of the host, and whether
+    /// it does so now.
+    pub fn set_tcp_memory_limit(&self, byte_count: u64, is_under_pressure: bool) {
+        self.memory.set_tcp_limit(byte_count, is_under_pressure);
     }
 
     /// Returns the bytes that are in the kernel's buffers of streams, or may go there.

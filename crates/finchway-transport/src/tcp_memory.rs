@@ -8,63 +8,66 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// The kernel is asked again once streams hold this much more, and no more often than the interval.
-const SAMPLE_GROWTH_BYTES: u64 = 1 << 20;
+/// While streams hold this much, the kernel is asked once per interval, and sooner when they have taken
+/// that much more.
+const SAMPLE_STEP_BYTES: u64 = 1 << 20;
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A limit then lapses, since the operator may have raised `tcp_mem`.
-const LIMIT_LIFETIME: Duration = Duration::from_mins(10);
+/// A threshold then lapses, since the operator may have raised `tcp_mem`.
+const THRESHOLD_LIFETIME: Duration = Duration::from_mins(10);
 
 #[derive(Default)]
 pub(crate) struct TcpMemoryMonitor {
-    sampled_at: Option<Instant>,
-    /// The least that streams have held since the latest sample.
-    min_socket_bytes: u64,
+    /// When the kernel was last asked, and what streams held then.
+    sample: Option<(Instant, u64)>,
     /// With the time at which it was read.
-    limit: Option<(u64, Instant)>,
+    threshold: Option<(u64, Instant)>,
 }
 
 impl TcpMemoryMonitor {
-    /// Returns the limit in bytes if it may have changed. Streams hold `socket_bytes` of it.
-    pub fn poll_limit(&mut self, socket_bytes: u64, now: Instant) -> Option<u64> {
-        self.update_limit(socket_bytes, now, read_threshold)
-    }
-
-    fn update_limit(
-        &mut self,
-        socket_bytes: u64,
-        now: Instant,
-        read_threshold: impl FnOnce() -> Option<u64>,
-    ) -> Option<u64> {
-        self.min_socket_bytes = self.min_socket_bytes.min(socket_bytes);
-        let has_lapsed = (self
-            .limit
-            .take_if(|(_, time)| now - *time >= LIMIT_LIFETIME))
-        .is_some();
-        let has_grown = socket_bytes >= self.min_socket_bytes + SAMPLE_GROWTH_BYTES;
-        let is_due =
-            (self.sampled_at).is_none_or(|time| has_grown && now - time >= MIN_SAMPLE_INTERVAL);
-        if !has_lapsed && !is_due {
+    /// Returns the threshold in bytes, and whether the host is under pressure, if it is time to read them.
+    /// Streams hold `socket_bytes`.
+    pub fn poll_state(&mut self, socket_bytes: u64, now: Instant) -> Option<(u64, bool)> {
+        if !self.take_sample_turn(socket_bytes, now) {
             return None;
         }
-        (self.sampled_at, self.min_socket_bytes) = (Some(now), socket_bytes);
-        match read_threshold() {
-            Some(threshold) if self.limit.is_none_or(|(limit, _)| threshold < limit) => {
-                self.limit = Some((threshold, now));
-            }
-            _ => {}
+        let protocols = fs::read_to_string("/proc/net/protocols").ok()?;
+        let usage = parse_usage_under_pressure(&protocols);
+        let threshold = (read_threshold().or(usage))
+            .map(|page_count| page_count.saturating_mul(rustix::param::page_size() as u64));
+        Some((self.update_threshold(threshold, now), usage.is_some()))
+    }
+
+    fn take_sample_turn(&mut self, socket_bytes: u64, now: Instant) -> bool {
+        let is_due = self.sample.is_none_or(|(time, previous_bytes)| {
+            let interval = match socket_bytes >= previous_bytes + SAMPLE_STEP_BYTES {
+                true => MIN_SAMPLE_INTERVAL,
+                false => SAMPLE_INTERVAL,
+            };
+            socket_bytes.max(previous_bytes) >= SAMPLE_STEP_BYTES && now - time >= interval
+        });
+        if is_due {
+            self.sample = Some((now, socket_bytes));
         }
-        Some(self.limit.map_or(u64::MAX, |(limit, _)| limit))
+        is_due
+    }
+
+    /// Returns the lowest recent `threshold`.
+    fn update_threshold(&mut self, threshold: Option<u64>, now: Instant) -> u64 {
+        let previous = (self.threshold).filter(|(_, time)| now - *time < THRESHOLD_LIFETIME);
+        self.threshold = (previous
+            .into_iter()
+            .chain(threshold.map(|bytes| (bytes, now))))
+        .min();
+        self.threshold.map_or(u64::MAX, |(bytes, _)| bytes)
     }
 }
 
-/// Returns the threshold, or else the host's usage if that has passed the threshold.
+/// In pages.
 fn read_threshold() -> Option<u64> {
-    let page_count = match fs::read_to_string("/proc/sys/net/ipv4/tcp_mem") {
-        Ok(thresholds) => thresholds.split_whitespace().nth(1)?.parse().ok()?,
-        Err(_) => parse_usage_under_pressure(&fs::read_to_string("/proc/net/protocols").ok()?)?,
-    };
-    Some(page_count.saturating_mul(rustix::param::page_size() as u64))
+    let thresholds = fs::read_to_string("/proc/sys/net/ipv4/tcp_mem").ok()?;
+    thresholds.split_whitespace().nth(1)?.parse().ok()
 }
 
 /// Returns the pages that TCP uses according to `/proc/net/protocols`, if it is under pressure.
@@ -94,19 +97,42 @@ mod tests {
     }
 
     #[test]
-    fn the_lowest_usage_under_pressure_is_the_limit_until_it_lapses() {
+    fn the_lowest_usage_under_pressure_is_the_threshold_until_it_lapses() {
         let (mut monitor, started_at) = (TcpMemoryMonitor::default(), Instant::now());
-        for (seconds, socket_mebibytes, threshold, expected_limit) in [
-            (0, 0, None, Some(u64::MAX)),
-            (1, 0, Some(1), None),
-            (2, 20, Some(27), Some(27)),
-            (3, 22, Some(30), Some(27)),
-            (4, 24, None, Some(27)),
-            (602, 24, None, Some(u64::MAX)),
+        for (seconds, usage, expected_threshold) in [
+            (0, None, u64::MAX),
+            (2, Some(27), 27),
+            (3, Some(30), 27),
+            (4, None, 27),
+            (602, None, u64::MAX),
         ] {
             let now = started_at + Duration::from_secs(seconds);
-            let limit = monitor.update_limit(socket_mebibytes << 20, now, || threshold);
-            assert_eq!(limit, expected_limit, "after {seconds} s");
+            assert_eq!(
+                monitor.update_threshold(usage, now),
+                expected_threshold,
+                "after {seconds} s"
+            );
         }
+    }
+
+    #[test]
+    fn an_idle_node_does_not_ask_the_kernel_and_a_growing_one_asks_often() {
+        let (mut monitor, started_at) = (TcpMemoryMonitor::default(), Instant::now());
+        let turns = [
+            (0, 0),
+            (5000, 0),
+            (5010, 2),
+            (5020, 4),
+            (5110, 4),
+            (5500, 4),
+            (6110, 4),
+        ]
+        .map(|(milliseconds, mebibytes)| {
+            monitor.take_sample_turn(
+                mebibytes << 20,
+                started_at + Duration::from_millis(milliseconds),
+            )
+        });
+        assert_eq!(turns, [true, false, true, false, true, false, true]);
     }
 }

@@ -250,21 +250,34 @@ fn an_endpoint_keeps_the_slow_downloads_that_it_has_admitted() {
 fn a_client_keeps_its_send_buffers_within_tcp_memory() {
     let mut case = create_case(CLIENT, 512 << 20);
     let shared = case.network.nodes[CLIENT].shared.clone();
-    shared.set_tcp_memory_limit(4 << 20);
+    shared.set_tcp_memory_limit(4 << 20, false);
     open_idle_streams(&mut case, CLIENT, (1, 1 << 20), 50);
     run_slow_readers(&mut case, 5);
     // Each application has read for 4 s, and its own buffer is full.
     let confirmed_bytes = 50 * (40_000 + case.network.wire_settings.capacity as u64);
     let queued_bytes = shared.sum_statistics().received_bytes - confirmed_bytes;
     assert!(queued_bytes < 4 << 20, "queued_bytes {queued_bytes}");
-    shared.set_tcp_memory_limit(1 << 20);
-    assert!(shared.get_load().lacks_stream_memory);
+    let socket_bytes = shared.get_socket_memory();
+    for (factor, is_under_pressure, is_refused) in [
+        (1, false, true),
+        (2, false, false),
+        (2, true, true),
+        (5, true, false),
+    ] {
+        shared.set_tcp_memory_limit(factor * socket_bytes, is_under_pressure);
+        assert_eq!(
+            shared.get_load().lacks_stream_memory,
+            is_refused,
+            "factor {factor}"
+        );
+    }
 }
 
 /// Returns the time from the request of the stream at `index` to the end of its answer of `byte_count`.
 fn time_answer(case: &mut Case, index: usize, byte_count: usize) -> Duration {
     let started_at = case.network.now;
-    get_application(case, index).write_limit = usize::MAX;
+    // An end of file would make the client acknowledge promptly anyway.
+    get_application(case, index).write_limit = 1;
     let server_index = (case.network.servers.iter())
         .position(|(port, _)| *port == index)
         .unwrap();
@@ -284,6 +297,8 @@ fn idle_sessions_return_their_credit_and_regain_it_with_a_request() {
         let mut case = create_case(CLIENT, 16 << 20);
         open_idle_streams(&mut case, CLIENT, (1, ANSWER_BYTES), 1 + idle_count);
         run_for(&mut case, Duration::from_secs(15));
+        let reserved_bytes = case.network.nodes[CLIENT].shared.get_socket_memory();
+        assert!(reserved_bytes < 3 << 20, "reserved_bytes {reserved_bytes}");
         time_answer(&mut case, idle_count, ANSWER_BYTES)
     };
     let [duration, expected_duration] = [200, 0].map(time_first_answer);

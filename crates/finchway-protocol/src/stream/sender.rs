@@ -87,6 +87,10 @@ impl StreamSender {
         self.is_acknowledged_on_receipt = true;
     }
 
+    pub fn is_acknowledged_on_receipt(&self) -> bool {
+        self.is_acknowledged_on_receipt
+    }
+
     pub fn push_data(&mut self, data: &[u8]) {
         debug_assert!(!self.is_ended);
         self.replaceable_bytes = self.replaceable_bytes.saturating_sub(data.len());

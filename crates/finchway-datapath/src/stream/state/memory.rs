@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_protocol::stream::{MIN_WINDOW, WindowMemory};
+use finchway_protocol::stream::{DOWNLOAD_WINDOW, MIN_WINDOW, WindowMemory};
 
 use super::{Side, StreamState};
 use crate::memory::{Charge, MemoryAccount};
@@ -21,7 +21,7 @@ const MIN_SEND_BUFFER_BYTES: usize = 2 * 1024;
 /// The send buffer is measured after this many written bytes, so that the estimate stays close.
 const MEASUREMENT_INTERVAL_BYTES: usize = 64 * 1024;
 
-/// Without spare memory, a window may still be this part of what its reader has taken since it last
+/// Without spare memory, a base window may still be this part of what its reader has taken since it last
 /// blocked. A slow reader's socket absorbs about 128 KiB at once, which must earn little.
 const PROVEN_WINDOW_DIVISOR: u64 = 4;
 
@@ -33,7 +33,8 @@ pub(super) struct BufferUsage {
     /// Of the data toward the peer, and of the data toward the socket's peer.
     data_ages: [BufferAge; 2],
     progress_age: BufferAge,
-    /// The confirmed offset of the latest timer, and of the latest one that found the reader blocked.
+    /// The confirmed offset of the latest timer, and of the latest one that found the reader blocked
+    /// or the stream idle.
     confirmed_offset: u64,
     backlog_offset: u64,
 }
@@ -130,6 +131,7 @@ impl StreamState {
         self.release_delivered_bytes(self.get_window_memory(memory), now);
         if memory.needs_idle_credit() && self.is_confirmed() && self.receiver.poll_reclaim(now) {
             self.sender.request_reclaim();
+            self.usage.backlog_offset = self.get_confirmed_offset();
         }
         self.sender.release_idle_resources(now);
         self.receiver.release_idle_resources();
@@ -174,9 +176,12 @@ impl StreamState {
     }
 
     fn release_delivered_bytes(&mut self, memory: WindowMemory, now: Instant) {
-        // The socket's peer may delay its ACK until more data arrives, which needs this credit.
+        // No event reports an ACK. So enough is released without one to earn a grant, whose data causes the
+        // next measurement.
+        let unconfirmed_bytes =
+            (memory.max_base_bytes.min(DOWNLOAD_WINDOW as usize) / 2).max(MIN_WINDOW as usize);
         let socket_bytes =
-            (self.usage.estimate_send_buffer_bytes()).saturating_sub(MIN_WINDOW as usize);
+            (self.usage.estimate_send_buffer_bytes()).saturating_sub(unconfirmed_bytes);
         (self.receiver).release_delivered_bytes(socket_bytes, memory, now);
     }
 
