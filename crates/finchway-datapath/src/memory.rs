@@ -58,6 +58,9 @@ pub trait Reservation: Send + Sync {
         Ok(())
     }
 
+    /// Counts a circuit as a standby, until [`Self::activate`].
+    fn deactivate(&mut self) {}
+
     /// Returns whether a circuit may open or resume streams at this node.
     fn allows_streams(&self) -> bool {
         true

@@ -20,6 +20,8 @@ pub enum Extension {
     MoveRequest = 2,
     /// Of a link: [`Frame::Demote`](crate::frame::Frame::Demote).
     Demote = 3,
+    /// Of a link: [`Frame::Deactivate`](crate::frame::Frame::Deactivate).
+    Deactivate = 4,
     /// Of a circuit: the control messages of [hidden services](crate::service), and descriptor streams.
     HiddenServices = 8,
 }
@@ -36,7 +38,7 @@ pub enum ExtensionScope {
 impl Extension {
     pub fn get_scope(self) -> ExtensionScope {
         match self {
-            Self::Surplus | Self::Demote => ExtensionScope::Link,
+            Self::Surplus | Self::Demote | Self::Deactivate => ExtensionScope::Link,
             Self::MoveRequest | Self::HiddenServices => ExtensionScope::Circuit,
         }
     }

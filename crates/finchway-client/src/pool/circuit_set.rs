@@ -14,7 +14,8 @@ use crate::{
 
 /// Two circuits over the same three relays fail together.
 pub const MAX_SHARED_RELAY_COUNT: usize = 2;
-/// How long a former primary serves as the standby before a new one replaces it.
+/// How long a former primary serves as the standby before a new one replaces it. Some relays
+/// count it in full until then: an exit before an endpoint, and those without `Frame::Deactivate`.
 const STANDBY_REPLACEMENT_DELAY: Duration = Duration::from_secs(60);
 
 /// Each move resends data. Without a limit, a congested far end would provoke ever more of them.

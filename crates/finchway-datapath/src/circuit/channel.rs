@@ -10,6 +10,7 @@ use finchway_protocol::{
     cell::CellSize,
     credit::{CIRCUIT_WINDOW, ReceiveWindow, SendCredit},
     frame::{CircuitId, CircuitPurpose, STANDBY_ALLOWANCE_BYTES},
+    hop::HopRole,
     onion::{Onion, ReportKind, SealedReport},
     reason::{RefusalReason, TeardownReason},
 };
@@ -46,10 +47,12 @@ pub(crate) struct Channel {
 
     pub digests: CellDigests,
     permit: Option<Permit>,
-    /// Cell bytes in both directions.
+    /// Cell bytes in both directions, since the latest deactivation.
     carried_bytes: usize,
     /// `None` unless the circuit is a standby that has not been activated.
     pub standby_state: Option<StandbyState>,
+    /// While a deactivation is pending: the value of `carried_bytes` at its start.
+    deactivation_offset: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -115,6 +118,7 @@ impl Channel {
             permit: None,
             carried_bytes: 0,
             standby_state: None,
+            deactivation_offset: None,
         }
     }
 
@@ -136,6 +140,49 @@ impl Channel {
         *attempt_count = attempt_count.saturating_add(1);
         if (self.permit.as_mut()).is_some_and(|permit| permit.activate().is_ok()) {
             self.standby_state = None;
+        }
+    }
+
+    /// Returns whether relays count the circuit in full.
+    pub fn is_activated(&self) -> bool {
+        self.standby_state.is_none() || self.carried_bytes > STANDBY_ALLOWANCE_BYTES
+    }
+
+    /// A repeated call keeps the first offset, so that it cannot extend the allowance.
+    pub fn start_deactivation(&mut self) {
+        self.deactivation_offset.get_or_insert(self.carried_bytes);
+    }
+
+    pub fn cancel_deactivation(&mut self) {
+        self.deactivation_offset = None;
+    }
+
+    /// Makes the circuit a standby and returns true, if a deactivation is pending and the circuit
+    /// has carried no more than a standby may since its start.
+    pub fn finish_deactivation(&mut self) -> bool {
+        let byte_count = (self.deactivation_offset.take())
+            .map(|offset| self.carried_bytes - offset)
+            .filter(|byte_count| *byte_count <= STANDBY_ALLOWANCE_BYTES);
+        let Some(byte_count) = byte_count else {
+            return false;
+        };
+        (self.carried_bytes, self.standby_state) = (byte_count, Some(StandbyState::Unused));
+        if let Some(permit) = &mut self.permit {
+            permit.deactivate();
+        }
+        true
+    }
+
+    /// Returns the next hop's channel, if this is a guard's inbound one.
+    ///
+    /// Only a guard passes `Activate` and `Deactivate` on. A frame that crossed the middle would let
+    /// a guard mark the circuit for a colluding exit.
+    pub fn get_channel_to_middle(&self) -> Option<Address> {
+        let role = (self.onion.get_last_position())
+            .and_then(|position| HopRole::for_relay(position, CircuitPurpose::Standby));
+        match (&self.role, role) {
+            (Role::Forwarding(next), Some(HopRole::Guard)) => Some(*next),
+            _ => None,
         }
     }
 

@@ -103,6 +103,8 @@ pub(crate) struct Monitor {
     next_renewal_at: Instant,
     /// At a client: [`MoveRequest::received_bytes`].
     confirmed_data_bytes: u64,
+    /// The circuit has become a standby, and no stream has been attached to it since.
+    pub is_standby: bool,
     /// As a standby: the token of the other circuit, and at a client its address.
     protected: Option<(CircuitToken, Option<Address>)>,
     /// As a standby: the round trip to beat.
@@ -136,6 +138,7 @@ impl Monitor {
             standby: None,
             next_renewal_at: now,
             confirmed_data_bytes: 0,
+            is_standby: false,
             protected: None,
             comparison: None,
             unsent_message: None,
@@ -184,6 +187,7 @@ impl Monitor {
     ) -> Option<CircuitToken> {
         let previous = self.get_protected_token();
         (self.protected, self.is_complete) = (Some((token, address)), true);
+        self.is_standby = true;
         if self.is_client && previous != Some(token) {
             self.unsent_message = Some(Box::new(Message::Protect(token)));
             self.prober.expect_write(now);

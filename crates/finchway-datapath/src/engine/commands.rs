@@ -90,6 +90,10 @@ impl Engine {
                 self.forwarder
                     .send_activation(key, &mut self.links, &mut self.context)
             }
+            WorkerCommand::SendDeactivation(key) => {
+                self.forwarder
+                    .send_deactivation(key, &mut self.links, &mut self.context)
+            }
             WorkerCommand::AssignClient(key, client) => {
                 if let Some(channel) = self.forwarder.get(key) {
                     self.context.scheduler.assign_client(channel.flow, client);

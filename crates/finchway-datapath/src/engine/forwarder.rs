@@ -3,6 +3,7 @@
 mod activation;
 mod cells;
 mod circuit_setup;
+mod deactivation;
 mod demotion;
 mod grants;
 mod stall_notices;

@@ -148,6 +148,8 @@ impl Engine {
                 .maintain_channel(key, &mut self.links, &mut self.context);
             self.forwarder
                 .maintain_activation(key, &mut self.links, &mut self.context);
+            self.forwarder
+                .maintain_deactivation(key, &mut self.links, &mut self.context);
         }
         self.finish_event();
         if step.is_multiple_of(CHANNEL_PERIOD) {

@@ -91,6 +91,7 @@ impl Engine {
                     .handle_stall_notice(key, &mut self.forwarder, &mut self.context);
             }
             Frame::Activate { .. } => self.forwarder.handle_activation(key, &mut self.context),
+            Frame::Deactivate { .. } => self.forwarder.handle_deactivation(key),
             Frame::Demote { .. } => {
                 self.forwarder
                     .handle_demotion(key, &mut self.links, &mut self.context)

@@ -71,6 +71,7 @@ fn frames_match_their_vectors() {
         (Frame::Stall { circuit_id }, "0b ac02"),
         (Frame::Activate { circuit_id }, "0d ac02"),
         (Frame::Demote { circuit_id }, "10 ac02"),
+        (Frame::Deactivate { circuit_id }, "11 ac02"),
         (
             Frame::TimeoutWarning {
                 circuit_id,

@@ -229,6 +229,19 @@ impl Counters {
             *self.by_holder.entry(holder).or_default() += weight;
         }
     }
+
+    fn remove_weight(&mut self, holder: Option<Holder>, weight: usize) {
+        self.total_weight -= weight;
+        if let Some(holder) = holder
+            && let Entry::Occupied(entry) = self
+                .by_holder
+                .entry(holder)
+                .and_modify(|held_weight| *held_weight -= weight)
+            && *entry.get() == 0
+        {
+            entry.remove();
+        }
+    }
 }
 
 impl Lease {
@@ -245,6 +258,11 @@ impl Lease {
         (self.counters.lock()).add_weight(self.holder, UNIT_WEIGHT - self.weight);
         self.weight = UNIT_WEIGHT;
     }
+
+    pub fn shrink_to_tenth(&mut self) {
+        (self.counters.lock()).remove_weight(self.holder, self.weight - TENTH_WEIGHT);
+        self.weight = TENTH_WEIGHT;
+    }
 }
 
 impl Reservation for Lease {}
@@ -253,16 +271,7 @@ impl Drop for Lease {
     fn drop(&mut self) {
         let mut counters = self.counters.lock();
         counters.lease_count -= 1;
-        counters.total_weight -= self.weight;
-        if let Some(holder) = self.holder
-            && let Entry::Occupied(entry) = counters
-                .by_holder
-                .entry(holder)
-                .and_modify(|weight| *weight -= self.weight)
-            && *entry.get() == 0
-        {
-            entry.remove();
-        }
+        counters.remove_weight(self.holder, self.weight);
     }
 }
 

@@ -174,6 +174,10 @@ impl<H: Hop> Reservation for CircuitPermit<H> {
             .activate_standby(&mut self.lease, self.role)
     }
 
+    fn deactivate(&mut self) {
+        self.lease.shrink_to_tenth();
+    }
+
     /// Otherwise a relay that is both guard and exit would be a one-hop proxy for resumed streams.
     fn allows_streams(&self) -> bool {
         !self.role.is_guard_or_middle()

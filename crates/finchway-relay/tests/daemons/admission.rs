@@ -327,6 +327,31 @@ async fn an_idle_stream_on_a_standby_gets_the_slot_of_its_former_circuit() {
 }
 
 #[tokio::test]
+async fn a_former_primary_frees_its_slot_and_takes_it_again_when_its_stream_returns() {
+    let check_position = async |position: usize| {
+        let mut network = Network::start().await;
+        let (first, mut stream) = network.open_echo_stream().await;
+        stream.check_echo(100_000).await;
+        let second = network.build_circuit(3).await;
+        network.relays[position].reload_with(|settings| settings.max_circuits = Some(2));
+        let is_full = || {
+            let status = network.relays[position].get_status();
+            status.admission.refusal_reason.is_some()
+        };
+        wait_until(is_full).await;
+        second.set_standby(&first);
+        stream.attach_to(&second).await.unwrap();
+        wait_until(|| !is_full()).await;
+        // An exit gets no `Activate`, and counts a standby in full only after its allowance.
+        let byte_count = if position == 2 { 100_000 } else { 100 };
+        stream.attach_to(&first).await.unwrap();
+        stream.check_echo(byte_count).await;
+        wait_until(is_full).await;
+    };
+    tokio::join!(check_position(0), check_position(1), check_position(2));
+}
+
+#[tokio::test]
 async fn a_standby_counts_a_tenth_until_it_carries_traffic() {
     let mut network = Network::start().await;
     network.relays[1].reload_with(|settings| settings.max_circuits = Some(2));

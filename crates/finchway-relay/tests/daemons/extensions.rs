@@ -1,5 +1,7 @@
 //! Relays work beside nodes of earlier and later releases, which support other extensions and codes.
 
+use std::time::Duration;
+
 use finchway_protocol::{
     cell::CellSize,
     extension::{Extension, ExtensionScope, ExtensionSet},
@@ -70,6 +72,23 @@ async fn a_message_of_a_declined_extension_closes_only_its_circuit() {
     let teardown = link.find_frame(|frame| matches!(frame, Frame::Destroy { .. }).then_some(()));
     run_with_timeout(teardown).await.unwrap();
     bystander.check_echo(5000).await;
+}
+
+#[tokio::test]
+async fn a_former_primary_stays_open_beside_a_relay_without_extensions() {
+    let check_role = async |role: &str| {
+        let network = start_network_without_extensions_at(role).await;
+        let (first, mut stream) = network.open_echo_stream().await;
+        let second = network.build_circuit(3).await;
+        second.set_standby(&first);
+        stream.attach_to(&second).await.unwrap();
+        // The client and the guard send `Deactivate` within three maintenance periods.
+        let timeout = tokio::time::timeout(Duration::from_secs(4), first.wait_closed());
+        assert!(timeout.await.is_err(), "without extensions at the {role}");
+        stream.attach_to(&first).await.unwrap();
+        stream.check_echo(100_000).await;
+    };
+    tokio::join!(check_role("guard"), check_role("middle"));
 }
 
 #[tokio::test]

@@ -3,15 +3,11 @@
 //! Otherwise new users could take the slots that the move has freed, and the streams would have none
 //! when they exceed [`STANDBY_ALLOWANCE_BYTES`](finchway_protocol::frame::STANDBY_ALLOWANCE_BYTES).
 
-use finchway_protocol::{
-    frame::{CircuitPurpose, Frame},
-    hop::HopRole,
-    reason::TeardownReason,
-};
+use finchway_protocol::{frame::Frame, reason::TeardownReason};
 
 use super::Forwarder;
 use crate::{
-    circuit::channel::{Role, StandbyState},
+    circuit::channel::StandbyState,
     command::WorkerCommand,
     engine::{context::Context, links::Links},
     table::ChannelKey,
@@ -49,7 +45,7 @@ impl Forwarder {
         }
     }
 
-    /// Sends at most one frame on each outbound channel of a standby.
+    /// Sends a frame only if the outbound channel is a standby, which it then no longer is.
     pub fn send_activation(&mut self, key: ChannelKey, links: &mut Links, context: &mut Context) {
         if let Some(channel) = self.channels.get_mut(key)
             && channel.standby_state.take().is_some()
@@ -59,19 +55,19 @@ impl Forwarder {
         }
     }
 
-    /// Only a guard passes the frame on. A far end has a reserve for each of its streams, and a frame
-    /// that crossed the middle would let a guard mark the circuit for a colluding exit.
+    /// A far end gets no such frame: it has a reserve for each of its streams.
     pub fn handle_activation(&mut self, key: ChannelKey, context: &mut Context) {
         let channel = &mut self.channels[key];
-        if !channel.is_inbound || channel.standby_state != Some(StandbyState::Unused) {
+        if !channel.is_inbound {
+            return;
+        }
+        channel.cancel_deactivation();
+        if channel.standby_state != Some(StandbyState::Unused) {
             return;
         }
         channel.standby_state = Some(StandbyState::AwaitingSlot { attempt_count: 0 });
         channel.try_activate_permit();
-        let role = (channel.onion.get_last_position())
-            .and_then(|position| HopRole::for_relay(position, CircuitPurpose::Standby));
-        if let (Role::Forwarding(next), Some(HopRole::Guard)) = (&channel.role, role) {
-            let next = *next;
+        if let Some(next) = channel.get_channel_to_middle() {
             context.send_command(next.worker, WorkerCommand::SendActivation(next.key));
         }
     }

@@ -76,6 +76,7 @@ impl Sessions {
             .get_multiplexer(channel)
             .expect("the circuit ends here");
         multiplexer.streams.insert(id, key);
+        multiplexer.monitor.is_standby = false;
         // The receipt for a transfer's `Open` or `Opened` can return in a bulk cell.
         if is_transfer {
             multiplexer.monitor.prober.expect_transfer(now);
