@@ -32,3 +32,5 @@ The time since its last progress, which the hard limit used before, is reset by 
 
 Not built: an exit could discard a stalled upload's bytes, which the client still has, and ask for them again. A move
 resends from the offset that receipts have confirmed, so that needs a message that withdraws a confirmation.
+
+Initial stream windows and kernel buffers have [since been counted](stream-memory.md), which also changed when a stream counts as stalled.

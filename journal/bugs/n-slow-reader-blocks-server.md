@@ -118,3 +118,15 @@ Stalled streams are closed above 38.4 MiB. Each figure is one run of 150 or 510 
 The stopped readers take the memory that the slow ones would have had. So the waits are no shorter, and eight paused downloads reach the threshold for eviction, instead of 25 to 40. No stream was reset in these runs. We did not keep it.
 
 An exit cannot tell a slow reader from a stopped one before its first step, and each needs up to 1.4 MB to wake its writer. With bounded memory, some number of them must therefore go without.
+
+## With reserved stream memory
+
+[Reservation](../stream-memory.md) deleted the rule that evicted slow streams above 75%, so a slow reader is no longer reset to admit others. It does not remove the
+threshold for reading ahead, which bounded memory needs. That is now a documented limit, and its expected failure is gone.
+
+Readers fell to 40 kB/s after 30 MB, for 130 s. The table has the longest blocked write of one run each. These applications' buffers stayed smaller than those above.
+
+| Readers, exit's memory | 0.3.0 | With a share for the resend buffer | As kept |
+|---|--:|--:|--:|
+| 8, 32 MiB | 8 s | 52 s | 8 s |
+| 40, default | 9 s | 12 s | Not run |
