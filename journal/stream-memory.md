@@ -60,12 +60,12 @@ Real daemons on a busy host, one run each unless stated. Every byte was verified
 | Load, with default settings | 0.3.0 | Now |
 |---|---|---|
 | A client with 2,000 downloads at 10 kB/s and 5,000 sessions | 311 evicted; 684 MiB | None refused or reset; 273 MiB |
-| A client with 2,500 such downloads | 597 and 664 reset; 690 and 735 MiB | None in four runs; 200 to 252 MiB |
+| A client with 2,500 such downloads | 597 and 664 reset; 690 and 735 MiB | None in three runs; 200 to 252 MiB |
 | An endpoint with 400 | 18 to 82 reset, 78 to 193 refused | None of either in two runs |
 | An exit with 30,000 sessions, each on its own circuit (virtual time) | Not run | All admitted; 331 MiB |
 | An exit in a cgroup of 256 MiB, 200 paused downloads (virtual time) | Killed after 95 to 111 | Peak 80 MiB in three runs |
 | An exit with 40 MiB of `tcp_mem`, 400 paused downloads (virtual time) | A new download takes up to 62 s | Refuses after 113 to 124, in three runs |
-| `busy-exit`, before the last three repairs below (virtual time) | 739 Mbit/s, longest gap 377 ms, 453 MiB | 718 Mbit/s, 711 ms, 330 MiB |
+| `busy-exit`, with the first two repairs below and the earlier server windows (virtual time) | 739 Mbit/s, longest gap 377 ms, 453 MiB | 718 Mbit/s, 711 ms, 330 MiB |
 
 The figures of 0.3.0 with a range come from an independent test.
 
@@ -101,7 +101,7 @@ The first version lost nothing, but was slow whenever memory was short. Each of 
   Half of the base window is now released.
 - **Only windows need a share.** Resend buffers took a quarter of what was free at each step, and a default receive buffer could always autotune once, to 2 MB.
   261 slow uploads filled a client. After 60, an independent test's download of 3 MB took 12.1 s, and after 500 it took 20. With shares for both, and memory kept
-  for readers that keep up, those take 0.8 and 3.2 s, and the client admits 1,246 such uploads.
+  for readers that keep up, those took 0.8 and 3.2 s (the first takes 1.4 s in the final version), and the client admits 1,246 such uploads.
 - **A share suits an exit's resend buffer too.** It ended the read-ahead for slow readers, as [it had once before](bugs/n-slow-reader-blocks-server.md).
   With 32 MiB a server's write blocked for 52 s, against 8 s in 0.3.0. It is 8 s again.
 - **Prompt acknowledgements can wait for the timer.** A buffer of 115 kB then moves 570 kB/s on any path. After a `Reclaim`, 32 KiB are acknowledged at once.
