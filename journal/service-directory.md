@@ -59,6 +59,9 @@ The design kept 64 MiB and refused new keys when full. Keys cost nothing, and ev
 Only the last was built; the others are reasoned. Its test uploads twice the capacity. A sustained flood still displaces a service that nobody looks up: with 75 minutes between uploads, that starts at 3.6 uploads a second to each of its stores.
 Proof of work would raise that price, and is left for later. Verifying an upload takes 72 µs.
 
+A test with real relays sends 150 bad uploads and abandons 50 others. It found that an abandoned stream stayed detached for the 60 s in which an exit's stream can be resumed,
+and kept its leases from the relay's admission. A store now resets the streams of a circuit when that ends.
+
 ## Descriptors and keys
 
 - The design left the order of the slots open. In the order of the configuration, a client would learn how many clients precede it, so they are shuffled.

@@ -1,23 +1,17 @@
 //! Answers the circuits of hidden services and their clients, in the roles that only those have.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use finchway_protocol::{
     frame::CreateRequest,
     handshake::{HandshakeError, ServiceRequest, ServiceResponder},
     hop::HopRole,
-    message::TargetKind,
-    reason::{RefusalReason, ResetReason},
+    reason::RefusalReason,
 };
-use finchway_transport::{Circuit, CircuitEvent};
-use tokio::time::timeout;
+use finchway_transport::Circuit;
 
 use super::{gateway::JoinRequest, state::RelayState};
-use crate::{admission::Holder, server::Hop};
-
-/// A client closes its circuit to a store after one exchange.
-const STORE_CIRCUIT_TIMEOUT: Duration = Duration::from_secs(60);
-const MAX_STORE_STREAMS: usize = 4;
+use crate::server::Hop;
 
 impl RelayState {
     /// Runs on a handshake thread. What has to wait continues in a task, without a handshake slot.
@@ -67,23 +61,7 @@ impl RelayState {
         };
         circuit.accept(reply, &keys);
         let state = self.clone();
-        self.server.tasks.spawn_control(async move {
-            let requests = state.answer_descriptor_streams(&circuit);
-            let _ = timeout(STORE_CIRCUIT_TIMEOUT, requests).await;
-            circuit.close();
-        });
-    }
-
-    async fn answer_descriptor_streams(self: &Arc<Self>, circuit: &Circuit) {
-        let holder = Holder::create_unique();
-        let mut stream_count = 0;
-        while let Ok(CircuitEvent::StreamRequested(stream)) = circuit.receive_event().await {
-            stream_count += 1;
-            match stream.target.kind {
-                _ if stream_count > MAX_STORE_STREAMS => return,
-                TargetKind::Descriptor => self.open_descriptor_stream(stream, holder),
-                _ => stream.reject(ResetReason::NotPermitted),
-            }
-        }
+        let tasks = &self.server.tasks;
+        tasks.spawn_control(async move { state.serve_store_circuit(circuit).await });
     }
 }

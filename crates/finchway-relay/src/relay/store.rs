@@ -14,8 +14,8 @@ use std::{
 use finchway_directory::hidden::{
     BlindedKey, DESCRIPTOR_SIZE, FETCH_PORT, ServiceDescriptor, UPLOAD_PORT,
 };
-use finchway_protocol::reason::ResetReason;
-use finchway_transport::PendingStream;
+use finchway_protocol::{message::TargetKind, reason::ResetReason};
+use finchway_transport::{Circuit, CircuitEvent, PendingStream};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::{
@@ -32,6 +32,9 @@ const DESCRIPTOR_LIFETIME: Duration = Duration::from_hours(3);
 const HALF_CAPACITY: NonZero<usize> = NonZero::new((32 << 20) / DESCRIPTOR_SIZE).unwrap();
 /// A client sends its upload directly after its request.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A client closes its circuit to a store after one exchange.
+const STORE_CIRCUIT_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_STORE_STREAMS: usize = 4;
 
 pub struct DescriptorStore(Mutex<Tables>);
 
@@ -120,8 +123,28 @@ impl DescriptorStore {
 }
 
 impl RelayState {
-    /// Answers a stream whose target has the kind `Descriptor`.
-    pub(super) fn open_descriptor_stream(self: &Arc<Self>, stream: PendingStream, circuit: Holder) {
+    /// The streams end with `circuit`. No client resumes one, and a flood could otherwise leave
+    /// thousands of them detached, each with its share of the relay's admission.
+    pub(super) async fn serve_store_circuit(self: &Arc<Self>, circuit: Circuit) {
+        let (holder, mut aborters) = (Holder::create_unique(), Vec::new());
+        let answer_streams = async {
+            while let Ok(CircuitEvent::StreamRequested(stream)) = circuit.receive_event().await {
+                aborters.push(stream.create_aborter());
+                match stream.target.kind {
+                    _ if aborters.len() > MAX_STORE_STREAMS => return,
+                    TargetKind::Descriptor => self.open_descriptor_stream(stream, holder),
+                    _ => stream.reject(ResetReason::NotPermitted),
+                }
+            }
+        };
+        let _ = timeout(STORE_CIRCUIT_TIMEOUT, answer_streams).await;
+        for aborter in aborters {
+            aborter.abort_stream(ResetReason::ConnectionReset);
+        }
+        circuit.close();
+    }
+
+    fn open_descriptor_stream(self: &Arc<Self>, stream: PendingStream, circuit: Holder) {
         let (key, is_upload) = match (
             BlindedKey::parse_host(&stream.target.host),
             stream.target.port,

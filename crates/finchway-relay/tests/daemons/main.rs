@@ -7,4 +7,5 @@ mod floods;
 mod life_cycle;
 mod misbehaviour;
 mod routing;
+mod stores;
 mod support;

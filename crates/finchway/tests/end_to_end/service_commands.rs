@@ -3,10 +3,13 @@
 use std::{
     fs,
     io::{BufRead, BufReader, Read, Write},
+    os::unix::net::UnixStream,
     process::{Child, Command, Stdio},
 };
 
 use finchway_client::ServiceStatus;
+use finchway_directory::hidden::ClientPublicKey;
+use finchway_protocol::handshake::OnionKey;
 use finchway_testnet::up::ManifestEntry;
 use rustix::process::Signal;
 
@@ -188,6 +191,31 @@ fn status_says_why_a_service_is_not_published_where_no_relay_is_a_gateway() {
     let arguments = ["--public", "1=127.0.0.1:1"];
     let error = create_node_command(&testnet.manifest.relays[0], "serve", &arguments).read_error(1);
     assert_contains(&error, "not a client");
+}
+
+#[test]
+fn sessions_with_the_largest_request_outlast_a_flood_of_the_status_socket() {
+    let (testnet, server) = (start_network(), start_echo_server());
+    let host = &testnet.manifest.clients[1];
+    let mut arguments = vec!["--allow".to_owned()];
+    let generate_key = |_| ClientPublicKey(OnionKey::generate().get_public_key()).to_string();
+    arguments.extend((0..17).map(generate_key));
+    let address = "[fd00:1111:2222:3333:4444:5555:6666:7777]:65535";
+    arguments.extend((0..257).map(|index| format!("{}={address}", 60_000 + index)));
+    let mut arguments = Vec::from_iter(arguments.iter().map(String::as_str));
+    for (index, expected) in [(18, "1 to 256"), (1, "at most 16")] {
+        let error = create_node_command(host, "serve", &arguments).read_error(2);
+        assert_contains(&error, expected);
+        arguments.remove(index);
+    }
+    let _largest = Session::start(host, &arguments);
+    let session = Session::start(host, &["--public", &format!("7={server}")]);
+
+    let path = host.config.with_file_name("data").join("status.sock");
+    let _connections = Vec::from_iter((0..40).map(|_| UnixStream::connect(&path).unwrap()));
+    assert_eq!(list_services(host).len(), 2);
+    let stream = testnet.open_stream(format!("{}:7", session.hostname));
+    assert_echoes(&stream, b"after the flood");
 }
 
 #[test]

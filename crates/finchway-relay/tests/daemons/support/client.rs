@@ -57,12 +57,19 @@ impl TestClient {
         host: &str,
         port: u16,
     ) -> Result<TestStream, ResetReason> {
+        self.open_target(circuit, Target::new(host, port)).await
+    }
+
+    pub async fn open_target(
+        &self,
+        circuit: &Circuit,
+        target: Target,
+    ) -> Result<TestStream, ResetReason> {
         let listener = TcpListener::bind(LOOPBACK).await.unwrap();
         let application = TcpStream::connect(listener.local_addr().unwrap())
             .await
             .unwrap();
         let (socket, _) = listener.accept().await.unwrap();
-        let target = Target::new(host, port);
         let handle = self
             .0
             .create_stream(socket, target, Vec::new(), Vec::new())
