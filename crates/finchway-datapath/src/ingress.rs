@@ -113,7 +113,7 @@ impl Ingress {
             is_enabled: kind == SchedulerKind::Paced,
             budget: downlink.get_budget(),
             links: LinkRates::new(now),
-            servers: ServerWindows::new(&downlink, downlink.take_turn_shard(), now),
+            servers: ServerWindows::new(worker, &downlink, now),
             downlink,
             unreported_bytes: 0.0,
             unleased_bytes: 0.0,
@@ -273,7 +273,6 @@ impl Ingress {
             link_rate: self.link_input.get_rate(now),
             limited_rate: self.links.limited_rate,
             host_delay: stall + self.servers.cpu_shortage.compute_own_delay(now),
-            has_request_backlog: self.servers.has_held_requests(now),
         }
     }
 

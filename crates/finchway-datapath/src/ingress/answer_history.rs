@@ -7,6 +7,7 @@ use finchway_scheduler::RateMeter;
 /// Answers predict later ones for about this long. A longer history would hide the start of a surge.
 pub(super) const HISTORY_TIME_CONSTANT: Duration = Duration::from_millis(250);
 
+#[derive(Debug)]
 pub(super) struct AnswerHistory {
     /// The released requests whose answers have not ended.
     awaited_count: usize,

@@ -17,6 +17,7 @@ use super::{
     budget::SharedBucket,
     disputed_delay::DisputedDelay,
     estimator::{Estimator, INITIAL_RATE},
+    request_queue::RequestQueue,
     server_source::ServerSource,
     shared_delay::{DelayAgreement, MIN_LINK_DELAY, compute_link_delay},
     shares::{Division, LinkClaims, LinkShares},
@@ -59,7 +60,6 @@ pub(super) struct Report {
     pub limited_rate: f64,
     /// The seconds of the servers' delay that this worker may have caused.
     pub host_delay: f64,
-    pub has_request_backlog: bool,
 }
 
 /// A snapshot of the controller, which is the same for all workers. Rates are in wire bytes per second.
@@ -79,10 +79,9 @@ pub(super) struct Budget {
     pub lease_rate: f64,
     /// What all links may send together, whatever the downlink carries: their ACKs and credit must fit the uplink.
     pub max_link_rate: f64,
-    /// These three sum the reports of all workers.
+    /// These two sum the reports of all workers.
     pub link_count: usize,
     pub limited_rate: f64,
-    pub has_request_backlog: bool,
 }
 
 #[derive(Debug)]
@@ -93,6 +92,7 @@ pub struct Downlink {
     total_bytes: AtomicU64,
     pub(super) servers: Arc<Mutex<ServerSource>>,
     pub(super) server_bucket: Arc<Mutex<SharedBucket>>,
+    pub(super) requests: Arc<Mutex<RequestQueue>>,
     /// The workers' parts in the order of turns, until they take them.
     turn_shards: Mutex<Vec<Shard>>,
 }
@@ -131,6 +131,7 @@ impl Downlink {
             total_bytes: AtomicU64::new(0),
             servers: Arc::new(Mutex::new(ServerSource::new(now))),
             server_bucket: Arc::new(Mutex::new(SharedBucket::new(INITIAL_RATE, now))),
+            requests: Arc::new(Mutex::new(RequestQueue::new(now))),
             turn_shards: Mutex::new(Shard::create_all(worker_count).collect()),
         }
     }
@@ -230,8 +231,7 @@ impl State {
             low_rate_gain: self.division.compute_low_rate_gain(rate),
             lease_rate: rate.min(server_limit + link_rate),
             link_count: reports.clone().map(|report| report.link_count).sum(),
-            limited_rate: reports.clone().map(|report| report.limited_rate).sum(),
-            has_request_backlog: reports.clone().any(|report| report.has_request_backlog),
+            limited_rate: reports.map(|report| report.limited_rate).sum(),
             ..self.budget
         };
     }

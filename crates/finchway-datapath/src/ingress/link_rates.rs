@@ -339,7 +339,6 @@ mod tests {
         max_link_rate: f64::INFINITY,
         link_count: LINK_COUNT,
         limited_rate: 0.0,
-        has_request_backlog: false,
     };
 
     fn create_shares(shares: &[f64]) -> LinkShares {

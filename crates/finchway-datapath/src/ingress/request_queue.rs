@@ -1,4 +1,4 @@
-//! Holds the requests of new and idle streams, whose windows are open already.
+//! Holds the requests of new and idle streams, whose windows are open already. All workers share one queue.
 //!
 //! The requests are a *surge* if their answers cannot each have a first flight and still begin within a
 //! second. Only then does an exit with the privilege withdraw windows. Any other exit lets them wait.
@@ -36,7 +36,10 @@ const MAX_SIMULTANEOUS_COUNT: usize = 4;
 /// On a nearly full exit, first requests wait at most this long for the rest of their burst.
 const MAX_BURST_WAIT: Duration = Duration::from_millis(80);
 
+#[derive(Debug)]
 pub(super) struct HeldRequest {
+    /// The worker that has the stream `key`.
+    pub worker: usize,
     pub key: StreamKey,
     pub held_at: Instant,
     /// The server has sent nothing since the previous request, if there was one.
@@ -45,6 +48,7 @@ pub(super) struct HeldRequest {
 }
 
 /// Spacing follows a rate and never an answer, so a server that does not answer holds nothing.
+#[derive(Debug)]
 pub(super) struct RequestQueue {
     /// Oldest first.
     requests: VecDeque<HeldRequest>,
@@ -101,19 +105,22 @@ impl RequestQueue {
         Some(ready_at)
     }
 
-    /// Returns the stream of the request that is due.
+    /// Returns the stream of the request of `worker` that is due.
     ///
     /// The newest goes first, so that a burst of requests does not delay later ones. Overdue ones get
     /// every second release.
-    pub fn pop_request(&mut self, now: Instant) -> Option<StreamKey> {
-        let takes_oldest = self.get_longest_wait(now) >= MAX_DELAY && !self.latest_release.1;
+    pub fn pop_request(&mut self, worker: usize, now: Instant) -> Option<StreamKey> {
+        let is_own = |request: &HeldRequest| request.worker == worker;
+        let oldest_index = self.requests.iter().position(is_own)?;
+        let takes_oldest =
+            now - self.requests[oldest_index].held_at >= MAX_DELAY && !self.latest_release.1;
         self.latest_release = (now, takes_oldest);
-        let request = if takes_oldest {
-            self.requests.pop_front()
+        let index = if takes_oldest {
+            oldest_index
         } else {
-            self.requests.pop_back()
+            self.requests.iter().rposition(is_own)?
         };
-        Some(request?.key)
+        Some(self.requests.remove(index)?.key)
     }
 
     /// Returns the window that a popped request and each held one can have, if their answers are to pass

@@ -74,9 +74,10 @@ pub(crate) struct ServerWindows {
     shard_rate: u64,
     /// No turn starts before this time, because another worker's streams come first.
     yields_until: Instant,
-    requests: RequestQueue,
-    /// Requests wait at any worker, as of the latest [`Self::set_rate`].
-    has_request_backlog: bool,
+    worker: usize,
+    requests: Arc<Mutex<RequestQueue>>,
+    /// The number of those `requests` that are this worker's.
+    held_count: usize,
     /// When streams may have something due in [`Self::poll_read`].
     timers: BinaryHeap<Reverse<(Instant, StreamKey)>>,
     rng: SmallRng,
@@ -86,15 +87,16 @@ pub(crate) struct ServerWindows {
 }
 
 impl ServerWindows {
-    pub(super) fn new(downlink: &Downlink, shard: Shard, now: Instant) -> Self {
+    pub(super) fn new(worker: usize, downlink: &Downlink, now: Instant) -> Self {
         Self {
             budget: WindowBudget::new(downlink.server_bucket.clone()),
             turns: Scheduler::new(SchedulerKind::Paced, now),
-            shard,
+            shard: downlink.take_turn_shard(),
             shard_rate: 0,
             yields_until: now,
-            requests: RequestQueue::new(now),
-            has_request_backlog: false,
+            worker,
+            requests: downlink.requests.clone(),
+            held_count: 0,
             timers: BinaryHeap::new(),
             rng: SmallRng::seed_from_u64(0),
             source: downlink.servers.clone(),
@@ -103,14 +105,8 @@ impl ServerWindows {
         }
     }
 
-    /// Returns whether requests wait at this worker.
-    pub(super) fn has_held_requests(&self, now: Instant) -> bool {
-        self.requests.has_backlog(now)
-    }
-
     /// Sets the `rate` of the node's input, of which servers take what links leave.
     pub(super) fn set_rate(&mut self, rate: f64, downlink: &Budget, now: Instant) {
-        self.has_request_backlog = downlink.has_request_backlog;
         let has_backlog = self.has_backlog(now);
         let headroom = (self.source.lock().meter.compute_low_rate(now))
             .min(MAX_HEADROOM_RATE)
@@ -127,7 +123,7 @@ impl ServerWindows {
         sample: &TcpSample,
         now: Instant,
     ) -> Box<ServerFlow> {
-        self.requests.stream_count += 1;
+        self.requests.lock().stream_count += 1;
         let id = self.turns.add_flow(DOWNLINK, FlowClass::Destination, key);
         Box::new(ServerFlow::new(key, id, sample, now))
     }
@@ -137,7 +133,7 @@ impl ServerWindows {
             self.finish_answer(&mut flow, now);
             self.budget.return_lease(&mut flow.lease, now);
             self.turns.remove_flow(flow.id);
-            self.requests.stream_count -= 1;
+            self.requests.lock().stream_count -= 1;
         }
     }
 
@@ -335,7 +331,7 @@ impl ServerWindows {
 
     /// Returns whether requests wait at any worker.
     fn has_backlog(&self, now: Instant) -> bool {
-        self.has_request_backlog || self.has_held_requests(now)
+        self.requests.lock().has_backlog(now)
     }
 
     fn compute_turn_time(&self, now: Instant) -> Instant {

@@ -49,13 +49,15 @@ impl ServerWindows {
                 let is_interactive = flow.answer_bytes <= FIRST_WINDOW_BYTES;
                 if pause >= IDLE_DURATION || (has_paused && !is_interactive) {
                     flow.state = FlowState::RequestHeld;
-                    self.requests.push_request(HeldRequest {
+                    self.held_count += 1;
+                    self.requests.lock().push_request(HeldRequest {
+                        worker: self.worker,
                         key: flow.key,
                         held_at: now,
                         is_first: flow.answer_bytes == 0,
                         can_withdraw_window: socket.can_withdraw_window(),
                     });
-                    if self.requests.has_backlog(now) {
+                    if self.has_backlog(now) {
                         self.budget.anticipate_load(now);
                     }
                 } else if has_paused || flow.has_message_ended(buffer) {
@@ -75,12 +77,19 @@ impl ServerWindows {
 
     /// Returns a stream, possibly closed, whose request is due for [`Self::release_request`].
     pub fn pop_request(&mut self, now: Instant) -> Option<StreamKey> {
-        (self.compute_request_time(now)? <= now).then(|| self.requests.pop_request(now))?
+        if self.compute_request_time(now)? > now {
+            return None;
+        }
+        self.held_count -= 1;
+        self.requests.lock().pop_request(self.worker, now)
     }
 
     pub(super) fn compute_request_time(&self, now: Instant) -> Option<Instant> {
+        if self.held_count == 0 {
+            return None;
+        }
         let ready_at = self.budget.compute_ready_time(Lessee::Request, now);
-        (self.requests).get_next_timeout(ready_at, self.budget.get_rate(), now)
+        (self.requests.lock()).get_next_timeout(ready_at, self.budget.get_rate(), now)
     }
 
     /// Leases the likely answer to a held request of `request_bytes`. The request may then be written,
@@ -102,7 +111,8 @@ impl ServerWindows {
         let rate = f64::from(!is_overdue) * self.budget.get_rate();
         let window_bytes =
             (buffer.get_max_open_bytes()).clamp(MAX_FIRST_ANSWER_BYTES, DEFAULT_WINDOW_BYTES);
-        let narrowed_bytes = match self.requests.compute_window_share(rate, now) {
+        let share_bytes = self.requests.lock().compute_window_share(rate, now);
+        let narrowed_bytes = match share_bytes {
             // Few replies fit below a first flight, so such a window leaves the surge a margin.
             share_bytes @ ..FIRST_FLIGHT_BYTES => Some(round_window(share_bytes / 2)),
             // What an earlier transfer has left open.
@@ -118,15 +128,15 @@ impl ServerWindows {
                 && socket.start_window_withdrawal(byte_count)
         });
         let window_bytes = narrowed_bytes.unwrap_or(window_bytes);
-        let expected_bytes =
-            (self.requests.answers.predict_fraction(1.0, now) * window_bytes as f64) as usize;
+        let expected_bytes = (self.requests.lock().answers.predict_fraction(1.0, now)
+            * window_bytes as f64) as usize;
         // Overdue requests would accumulate a debt without a bound.
         if !is_overdue {
             (self.budget).extend_lease(&mut flow.lease, expected_bytes, Some(Lessee::Request), now);
         }
         if narrowed_bytes.is_some() {
             if window_bytes < FIRST_FLIGHT_BYTES {
-                self.requests.record_surge(now);
+                self.requests.lock().record_surge(now);
             }
             flow.start_answer(window_bytes);
             flow.state = FlowState::Withdrawing { window_bytes };
@@ -152,6 +162,7 @@ impl ServerWindows {
                 flow.answer_bytes as f64 / window_bytes as f64
             };
             self.requests
+                .lock()
                 .answers
                 .record_answer(fraction, released_at, now);
             flow.state = FlowState::Receiving;
@@ -159,7 +170,7 @@ impl ServerWindows {
     }
 
     fn await_response(&mut self, flow: &mut ServerFlow, window_bytes: usize, now: Instant) {
-        self.requests.answers.record_request();
+        self.requests.lock().answers.record_request();
         flow.state = FlowState::AwaitingResponse {
             released_at: now,
             window_bytes,

@@ -112,7 +112,7 @@ impl Exit {
                 ..downlink.get_budget()
             },
             rate: RATE,
-            servers: ServerWindows::new(&downlink, downlink.take_turn_shard(), now),
+            servers: ServerWindows::new(0, &downlink, now),
             streams: Table::new(),
             circuit_rate: ENDLESS,
             has_privilege: false,
