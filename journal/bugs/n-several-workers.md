@@ -1,6 +1,6 @@
 # Results that depend on the number of workers
 
-**Found by** a review of the data path's shared state. No scenario in CI had more than one worker. **Open.**
+**Found by** a review of the data path's shared state. No scenario in CI had more than one worker. **Fixed** by one controller per node: see `../bandwidth-controller.md` for the figures after the fix.
 
 Virtual time on Linux 6.12. The ranges are the review's three seeds on 0.3.0, and the last column is our later runs.
 
@@ -15,12 +15,12 @@ Virtual time on Linux 6.12. The ranges are the review's three seeds on 0.3.0, an
 | `input-limit` | 1 | 0 | 4.6-4.7 | 4.6 Mbit/s |
 | | 2 | 0 | **9.7** | 9.7 Mbit/s |
 
-**Causes**, by reading. Each worker keeps at least a tenth of the downlink's budget, so 16 overfill it. Each applies the whole input limit. The delay meter identifies a link by its
-worker's socket index, so different links look like one. Why two or four workers stay near the initial downlink limit is not isolated. All four come from repeating one
+**Causes**, by reading. Each worker kept at least a tenth of the downlink's budget, so 16 overfilled it. Each applied the whole input limit. The delay meter identified a link by its
+worker's socket index, so different links looked like one. Why two or four workers stay near the initial downlink limit is not isolated. All four came from repeating one
 controller in each worker, and we built no separate fixes.
 
 The slow client of `link-identity` also has gaps of 1.0 to 1.4 s with one worker, on 0.3.0 too.
 
-**Test.** Those scenarios are expected failures in `scripts/targets.toml`. We also ran all 23 required scenarios of `promises.toml` once with 2, 4 and 16 workers in every daemon. Only `slow-clients`
+**Test.** Those scenarios must pass in `scripts/targets.toml`. Before the fix, we also ran all 23 required scenarios of `promises.toml` once with 2, 4 and 16 workers in every daemon. Only `slow-clients`
 missed a required check: with 16 workers, eight new streams were refused. `scripts/workers.toml` has it as an expected failure, and requires 19 others, which also passed with two more seeds. It leaves out `typing-1000`, which takes
 six minutes with 16 workers, `distant-links` and `shared-transfers`, and P4 of `home-relay` and `shared-transfers:slow-uplink`, whose longest gaps reached 0.90 and 0.75 s in one run of nine each.

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_scheduler::{RateMeter, TokenBucket};
+use finchway_scheduler::{MovingAverage, RateMeter, TokenBucket};
 use parking_lot::Mutex;
 
 use super::{
@@ -70,6 +70,8 @@ pub(super) struct SharedBucket {
     extra_depth: f64,
     /// The workers whose turns wait for the bucket.
     waiting_count: usize,
+    /// The fraction of the recent time in which `waiting_count` was positive.
+    waiting_fraction: MovingAverage,
     /// The time and the size of the latest lease of a turn, and of a request.
     latest_leases: [(Instant, usize); 2],
     /// Leased bytes that never came, with a short and a long time constant.
@@ -93,9 +95,20 @@ impl SharedBucket {
             is_measured: false,
             extra_depth: 0.0,
             waiting_count: 0,
+            waiting_fraction: MovingAverage::new(0.0, RATE_TIME_CONSTANT, now),
             latest_leases: [(now, 0); 2],
             unused_leases: [1, 10].map(|factor| RateMeter::new(factor * RATE_TIME_CONSTANT, now)),
         }
+    }
+
+    /// Returns whether servers would send more at a higher rate: turns have waited for most of the time.
+    pub fn is_limiting(&mut self, now: Instant) -> bool {
+        self.update_waiting_fraction(now);
+        self.waiting_fraction.get_average() > 0.5
+    }
+
+    fn update_waiting_fraction(&mut self, now: Instant) {
+        (self.waiting_fraction).record_sample(f64::from(self.waiting_count > 0), now);
     }
 
     fn update_rate(&mut self, now: Instant) {
@@ -174,6 +187,7 @@ impl WindowBudget {
     pub fn set_waiting_turns(&mut self, has_waiting_turns: bool, now: Instant) {
         if mem::replace(&mut self.has_waiting_turns, has_waiting_turns) != has_waiting_turns {
             let shared = &mut *self.shared.lock();
+            shared.update_waiting_fraction(now);
             if has_waiting_turns {
                 shared.waiting_count += 1;
             } else {
@@ -235,6 +249,28 @@ impl WindowBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sixteen_workers_together_lease_the_rate_once() {
+        let mut now = Instant::now();
+        let shared = Arc::new(Mutex::new(SharedBucket::new(1e6, now)));
+        let mut budgets = [(); 16].map(|()| WindowBudget::new(shared.clone()));
+        let mut lease = WindowLease::default();
+        assert!(!shared.lock().is_limiting(now));
+        for _ in 0..1000 {
+            now += Duration::from_millis(1);
+            for budget in &mut budgets {
+                budget.set_rate(1e6, true, true, now);
+                while budget.compute_ready_time(Lessee::Turn, now) <= now {
+                    budget.extend_lease(&mut lease, 1448, Some(Lessee::Turn), now);
+                }
+                budget.set_waiting_turns(true, now);
+            }
+        }
+        let wire_bytes = to_wire_bytes(lease.byte_count);
+        assert!((0.99e6..1.01e6).contains(&wire_bytes), "{wire_bytes}");
+        assert!(shared.lock().is_limiting(now));
+    }
 
     #[test]
     fn only_waiting_turns_make_up_for_a_late_wake_up() {

@@ -180,7 +180,8 @@ impl Downlink {
         state.reports[worker] = report;
         if now - state.updated_at >= REPORT_INTERVAL {
             let total_bytes = self.total_bytes.load(Relaxed) as f64;
-            state.update_budget(total_bytes, &self.servers, now);
+            let is_limiting = self.server_bucket.lock().is_limiting(now);
+            state.update_budget(total_bytes, &self.servers, is_limiting, now);
         }
         (state.budget, state.division.is_due(state.budget.rate, now))
     }
@@ -205,15 +206,28 @@ impl Downlink {
 }
 
 impl State {
-    fn update_budget(&mut self, total_bytes: f64, servers: &Mutex<ServerSource>, now: Instant) {
+    /// `is_limiting` is whether servers wait for the budget's `lease_rate`.
+    fn update_budget(
+        &mut self,
+        total_bytes: f64,
+        servers: &Mutex<ServerSource>,
+        is_limiting: bool,
+        now: Instant,
+    ) {
         let reports = self.reports.iter();
         let host_delay = (reports.clone().map(|report| report.host_delay)).fold(0.0, f64::max);
+        let has_server_limit = self.budget.lease_rate < self.budget.rate;
+        self.estimator.is_limiting = is_limiting && !has_server_limit;
         let (server_sample, server_limit) = {
             let servers = &mut *servers.lock();
             let sample = servers.compute_sample(host_delay, now);
-            if let Some(sample) = sample.filter(|sample| sample.rate > 0.0) {
-                servers.limit.record_sample(&sample, &self.budget, now);
-            }
+            let weighted_sample = sample.filter(|sample| sample.rate > 0.0);
+            (servers.limit).update_limit(
+                weighted_sample,
+                is_limiting && has_server_limit,
+                &self.budget,
+                now,
+            );
             (sample, servers.limit.get_limit())
         };
         let link_samples = reports.flat_map(|report| &report.link_samples).copied();
@@ -331,6 +345,32 @@ mod tests {
         assert!(
             third_rate > 2.9e6,
             "false delay holds the limit, at a rate of {third_rate}"
+        );
+    }
+
+    #[test]
+    fn the_servers_limit_rises_without_samples() {
+        let mut now = Instant::now();
+        let downlink = Downlink::new(1, now);
+        let lease_rates = [(100, None), (100, Some(0.3)), (500, None)].map(|(count, delay)| {
+            for _ in 0..count {
+                now += REPORT_INTERVAL;
+                let line_rate = if delay.is_some() { 100e3 } else { 900e3 };
+                let rate = downlink.get_budget().lease_rate.min(line_rate);
+                let wire_bytes = rate * REPORT_INTERVAL.as_secs_f64();
+                let mut servers = downlink.servers.lock();
+                servers.record_input(wire_bytes, now);
+                if let Some(delay) = delay {
+                    servers.delay.record_refill(delay, now);
+                }
+                drop(servers);
+                report_input(&downlink, wire_bytes, Vec::new(), now);
+            }
+            downlink.get_budget().lease_rate
+        });
+        assert!(
+            lease_rates[1] < 200e3 && lease_rates[2] > 850e3,
+            "{lease_rates:?}"
         );
     }
 

@@ -3,7 +3,12 @@
 //! The limit rises until a queue appears, falls until the queue is gone, and restarts just below the
 //! rate that the queue has shown. Rates are in wire bytes per second, and times in seconds.
 
-use std::time::Instant;
+use std::{
+    cmp::Reverse,
+    time::{Duration, Instant},
+};
+
+use finchway_scheduler::WindowedMinimum;
 
 use super::{
     SATURATED_FRACTION,
@@ -25,6 +30,11 @@ const MAX_PROBE_GAIN: f64 = 1.4;
 /// A probe of a full line takes about three time constants.
 const MAX_QUIET_DURATION: f64 = 15.0;
 
+/// A capacity below this fraction of the recent peak rate is a *dip*, which may end at any time. On a steady
+/// line, measurements vary by 10%.
+const DIP_FRACTION: f64 = 0.85;
+const PEAK_WINDOW: Duration = Duration::from_secs(15);
+
 #[derive(Debug)]
 pub(super) struct Estimator {
     arrivals: ArrivalHistory,
@@ -34,10 +44,15 @@ pub(super) struct Estimator {
     /// The arrival rate during the latest queue, or any higher one since.
     capacity: f64,
     assumed_capacity: f64,
+    /// The highest sustained rate of the last one to two [`PEAK_WINDOW`]s.
+    peak_rate: WindowedMinimum<Reverse<f64>>,
     /// A relay can forward no more, so a higher limit is probed slowly.
     pub uplink_capacity: f64,
     /// Each leaves about a cell per second of its share unused.
     pub source_count: usize,
+    /// Senders wait for the limit. Their input can still be well below it, because they leave room for
+    /// low-rate bursts and are charged for predicted answers.
+    pub is_limiting: bool,
     /// `None` until a queue has shown that there is a bottleneck.
     probe: Option<RateProbe>,
     queue: Option<QueueMeasurement>,
@@ -55,8 +70,10 @@ impl Estimator {
             limit: INITIAL_RATE.max(capacity),
             capacity: capacity.max(INITIAL_RATE / 2.0),
             assumed_capacity: 0.0,
+            peak_rate: WindowedMinimum::new(PEAK_WINDOW, now),
             uplink_capacity: f64::INFINITY,
             source_count: 0,
+            is_limiting: false,
             probe: None,
             queue: None,
             quiet_duration: 0.0,
@@ -146,7 +163,9 @@ impl Estimator {
         if let Some(queue) = self.queue.take() {
             self.finish_queue(queue);
         }
-        self.capacity = self.capacity.max(self.arrivals.compute_sustained_rate());
+        let sustained_rate = self.arrivals.compute_sustained_rate();
+        self.capacity = self.capacity.max(sustained_rate);
+        self.peak_rate.record_sample(Reverse(sustained_rate), now);
         match self.probe {
             Some(probe) => self.probe_limit(probe, rate, elapsed),
             None => self.search_limit(elapsed),
@@ -196,17 +215,24 @@ impl Estimator {
         }
     }
 
+    fn is_in_dip(&self) -> bool {
+        (self.peak_rate.get_minimum(self.updated_at))
+            .is_some_and(|Reverse(peak_rate)| self.capacity < DIP_FRACTION * peak_rate)
+    }
+
     fn is_rise_useful(&self) -> bool {
         self.limit < subtract_margin(subtract_margin(self.uplink_capacity))
     }
 
     fn probe_limit(&mut self, probe: RateProbe, rate: f64, elapsed: f64) {
-        let time_constant = probe.compute_time_constant(self.capacity, self.is_rise_useful());
-        let slope = probe.compute_slope(
-            self.limit,
-            rate + self.source_count as f64 * CELL_BYTES,
-            time_constant,
-        );
+        let time_constant =
+            probe.compute_time_constant(self.capacity, self.is_rise_useful(), self.is_in_dip());
+        let used_rate = if self.is_limiting {
+            rate.max(self.limit)
+        } else {
+            rate + self.source_count as f64 * CELL_BYTES
+        };
+        let slope = probe.compute_slope(self.limit, used_rate, time_constant);
         if self.is_probing() || rate < SATURATED_FRACTION * self.limit {
             self.quiet_duration += elapsed / time_constant;
         }
@@ -237,6 +263,50 @@ mod tests {
     use super::*;
 
     const INTERVAL: Duration = Duration::from_millis(10);
+
+    /// Returns the seconds until the limit exceeds ten times the 200 kB/s that a queue has just shown.
+    /// Senders use `used_fraction` of the limit, and give no samples.
+    fn measure_rise(mut estimator: Estimator, probe: RateProbe, used_fraction: f64) -> Option<f64> {
+        (estimator.capacity, estimator.limit) = (probe.get_capacity(), probe.compute_start_limit());
+        estimator.probe = Some(probe);
+        let mut total_bytes = 0.0;
+        let index = (1..3000).find(|_| {
+            total_bytes += used_fraction * estimator.get_limit() * INTERVAL.as_secs_f64();
+            estimator.update_limit(total_bytes, None, estimator.updated_at + INTERVAL);
+            estimator.get_limit() > 2e6
+        });
+        index.map(|index| (index * INTERVAL).as_secs_f64())
+    }
+
+    #[test]
+    fn a_limit_rises_above_unused_headroom_only_while_senders_wait_for_it() {
+        let [idle_seconds, waiting_seconds] = [false, true].map(|is_limiting| {
+            let estimator = Estimator {
+                is_limiting,
+                ..Estimator::new(0.0, Instant::now())
+            };
+            measure_rise(estimator, RateProbe::new(200e3), 0.85)
+        });
+        assert_eq!(idle_seconds, None);
+        assert!(
+            waiting_seconds.is_some_and(|seconds| seconds < 3.0),
+            "{waiting_seconds:?}"
+        );
+    }
+
+    #[test]
+    fn a_harmful_queue_defers_no_probe_in_a_dip() {
+        let [steady_seconds, dip_seconds] = [200e3, 2e6].map(|peak_rate| {
+            let mut estimator = Estimator::new(0.0, Instant::now());
+            (estimator.peak_rate).record_sample(Reverse(peak_rate), estimator.updated_at);
+            let probe = RateProbe::new(200e3).restart_probe(200e3, 200e3, 0.3);
+            measure_rise(estimator, probe, 1.0).unwrap()
+        });
+        assert!(
+            steady_seconds > 10.0 && dip_seconds < 3.0,
+            "{steady_seconds} and {dip_seconds} s"
+        );
+    }
 
     #[test]
     fn only_a_long_queue_refutes_the_assumed_capacity() {

@@ -48,7 +48,8 @@ pub(crate) struct Announcement {
 pub(super) struct LinkRates {
     links: Vec<Option<Box<LinkInput>>>,
     pub link_count: usize,
-    /// The sockets of the links that have a recent delay sample, and of those that have bulk flows.
+    /// The sockets of the links that have a recent delay sample or send bulk under a limit of their own,
+    /// and of those that have bulk flows.
     sampled_sockets: Vec<usize>,
     bulk_sockets: Vec<usize>,
     announcements: Vec<Announcement>,
@@ -182,14 +183,21 @@ impl LinkRates {
             if let Some(sample) = &sample {
                 // A lossy link waits longer for its recoveries, and its sender's BBR holds bytes back.
                 let delay = sample.delay - link.delay.get_path_loss_delay(now);
-                link.limit
-                    .record_sample(&DelaySample { delay, ..*sample }, budget, now);
+                (link.limit).update_limit(
+                    Some(DelaySample { delay, ..*sample }),
+                    false,
+                    budget,
+                    now,
+                );
                 if sample.rate > SATURATED_FRACTION * link.limit.get_limit() {
                     self.limited_rate += sample.rate;
                 }
+            } else {
+                link.limit.update_limit(None, false, budget, now);
             }
             samples.extend(sample);
-            link.is_sampled = sample.is_some();
+            link.is_sampled =
+                sample.is_some() || (link.has_bulk && link.limit.get_limit().is_finite());
             link.is_sampled
         });
         samples
@@ -401,6 +409,36 @@ mod tests {
             _ => None,
         });
         assert_eq!(Vec::from_iter(rates), [12_000, 36_000]);
+    }
+
+    #[test]
+    fn a_links_own_limit_rises_without_samples() {
+        const INTERVAL: Duration = Duration::from_millis(10);
+
+        let mut now = Instant::now();
+        let mut links = create_links(now);
+        let get_limit = |links: &mut LinkRates| get_link(&mut links.links, 0).limit.get_limit();
+        // Heartbeats that were written less than `INTERVAL` apart show a growing queue.
+        let phases = [
+            (100, Some(INTERVAL)),
+            (100, Some(INTERVAL / 2)),
+            (500, None),
+        ];
+        let limits = phases.map(|(count, heartbeat_interval)| {
+            for _ in 0..count {
+                now += INTERVAL;
+                let line_rate = heartbeat_interval.map_or(900e3, |_| 100e3);
+                let wire_bytes = get_limit(&mut links).min(line_rate) * INTERVAL.as_secs_f64();
+                links.record_input(0, wire_bytes, now);
+                links.record_bulk(0, None, wire_bytes, Demand::MAX, now);
+                if let Some(interval) = heartbeat_interval {
+                    links.record_heartbeat(0, interval, now);
+                }
+                links.collect_samples(0.0, &BUDGET, now);
+            }
+            get_limit(&mut links)
+        });
+        assert!(limits[1] < 200e3 && limits[2] > 850e3, "{limits:?}");
     }
 
     #[test]

@@ -81,8 +81,9 @@ impl RateProbe {
     }
 
     /// The line has carried `capacity` since the measurement. Unless `is_useful`, more would gain little.
-    pub fn compute_time_constant(&self, capacity: f64, is_useful: bool) -> f64 {
-        let time_constant = match (is_useful, self.is_exceeded_by(capacity)) {
+    /// Measurements that agree justify no slow probe if they are far below a recent rate, which is `is_in_dip`.
+    pub fn compute_time_constant(&self, capacity: f64, is_useful: bool, is_in_dip: bool) -> f64 {
+        let time_constant = match (is_useful, is_in_dip || self.is_exceeded_by(capacity)) {
             (false, _) => self.time_constant.max(MAX_TIME_CONSTANT / 2.0),
             (true, false) => self.time_constant,
             (true, true) => RESPONSE_TIME,
@@ -123,7 +124,7 @@ mod tests {
 
         let [harmless_steps, harmful_steps] = [0.005, 0.05].map(|link_delay| {
             let probe = RateProbe::new(CAPACITY).restart_probe(CAPACITY, CAPACITY, link_delay);
-            let time_constant = probe.compute_time_constant(CAPACITY, false);
+            let time_constant = probe.compute_time_constant(CAPACITY, false, false);
             let limits = std::iter::successors(Some(probe.compute_start_limit()), |&limit| {
                 Some(limit + 0.01 * probe.compute_slope(limit, limit, time_constant))
             });

@@ -166,3 +166,29 @@ impl RequestQueue {
         (self.requests.front()).map_or(Duration::ZERO, |request| now - request.held_at)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::table::{StreamKind, Table};
+
+    #[test]
+    fn workers_share_a_backlog_and_pop_only_their_own_requests() {
+        let now = Instant::now();
+        let (mut queue, mut streams) = (RequestQueue::new(now), Table::<StreamKind, ()>::new());
+        let keys = [0, 1, 2, 0, 1, 2].map(|worker| {
+            let key = streams.insert(());
+            queue.push_request(HeldRequest {
+                worker,
+                key,
+                held_at: now,
+                is_first: true,
+                can_withdraw_window: false,
+            });
+            key
+        });
+        assert!(queue.has_backlog(now));
+        let popped_keys = [(); 3].map(|()| queue.pop_request(1, now));
+        assert_eq!(popped_keys, [Some(keys[4]), Some(keys[1]), None]);
+    }
+}

@@ -25,15 +25,27 @@ impl SourceLimit {
         self.total_bytes += wire_bytes;
     }
 
-    pub fn record_sample(&mut self, sample: &DelaySample, budget: &Budget, now: Instant) {
-        let delay =
-            (sample.delay - AGREEMENT_FACTOR * budget.shared_delay - SENDER_QUEUE_DELAY).max(0.0);
+    /// Call at each report while the source sends, also without a `sample`: a low limit yields few, and must
+    /// still rise. `is_limiting` is the estimator's [`is_limiting`](Estimator::is_limiting).
+    pub fn update_limit(
+        &mut self,
+        sample: Option<DelaySample>,
+        is_limiting: bool,
+        budget: &Budget,
+        now: Instant,
+    ) {
+        let delay = sample.map(|sample| {
+            (sample.delay - AGREEMENT_FACTOR * budget.shared_delay - SENDER_QUEUE_DELAY).max(0.0)
+        });
         self.estimator.take_if(|estimator| estimator.is_outdated());
-        if self.estimator.is_none() && delay * sample.rate > CELL_BYTES / 2.0 {
+        if let (None, Some(sample), Some(delay)) = (&self.estimator, sample, delay)
+            && delay * sample.rate > CELL_BYTES / 2.0
+        {
             self.estimator = Some(Box::new(Estimator::new(sample.rate, now)));
         }
         if let Some(estimator) = &mut self.estimator {
-            estimator.update_limit(self.total_bytes, Some(delay), now);
+            estimator.is_limiting = is_limiting;
+            estimator.update_limit(self.total_bytes, delay, now);
         }
     }
 
