@@ -62,7 +62,7 @@ Real daemons on a busy host, one run each unless stated. Every byte was verified
 | A client with 2,000 downloads at 10 kB/s and 5,000 sessions | 311 evicted; 684 MiB | None refused or reset; 273 MiB |
 | A client with 2,500 such downloads | 597 and 664 reset; 690 and 735 MiB | None in three runs; 200 to 252 MiB |
 | An endpoint with 400 | 18 to 82 reset, 78 to 193 refused | None of either in two runs |
-| An exit with 30,000 sessions, each on its own circuit (virtual time) | Not run | All admitted; 331 MiB |
+| An exit with 30,000 sessions, each on its own circuit (virtual time) | Not run | All admitted in three runs; 327 to 333 MiB |
 | An exit in a cgroup of 256 MiB, 200 paused downloads (virtual time) | Killed after 95 to 111 | Peak 80 MiB in three runs |
 | An exit with 40 MiB of `tcp_mem`, 400 paused downloads (virtual time) | A new download takes up to 62 s | Refuses after 113 to 124, in three runs |
 | `busy-exit`, with the first two repairs below and the earlier server windows (virtual time) | 739 Mbit/s, longest gap 377 ms, 453 MiB | 718 Mbit/s, 711 ms, 330 MiB |
@@ -88,6 +88,7 @@ Each part was also switched off alone in `testing/memory_tests.rs`:
 |---|---|
 | Reserving base windows | All four tests of admitted streams fail |
 | The smaller floor of resend buffers | A client and an endpoint with 2 MiB evict 21 and 93 streams |
+| Prompt acknowledgements | An answer of 100 kB from an exit without spare memory takes 142 s, against under 5 |
 | Reclaiming idle credit | An answer beside 200 idle sessions takes 195 ms instead of at most 185 |
 | The window of a reader that keeps up | A download beside 240 slow uploads takes 15.4 s, against 1.2 s alone |
 | The `tcp_mem` bound | 39 MB wait in a client's buffers, against under 4 MiB |

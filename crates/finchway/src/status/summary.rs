@@ -340,7 +340,7 @@ fn list_data_path_rows(metrics: &Metrics, interval: &Interval) -> [Row; 10] {
         Row::new("Bulk delay", format_delays(interval, "bulk")),
         Row::new(
             "Queued",
-            format!("{own_bytes:.1} in finchway, {kernel_bytes:.1} in the kernel"),
+            format!("{own_bytes:.1} held or reserved, {kernel_bytes:.1} unsent in the kernel"),
         ),
         Row::new(
             "Open",
