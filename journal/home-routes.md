@@ -35,6 +35,13 @@ With that rule, goodput in `transient-faults` was back at 90% after these times,
 
 | Case | s |
 |---|--:|
-| `restart`, `pause`, `loss20` | 6.5, 5.5, 4.5 |
+| `restart`, `pause`, `tenth` | 6.5, 5.5, 3.5 |
+| `loss5`, `loss20` | 3.0, 4.5 |
+| `delay200`, `delay500`, `delay2000` | 2.5, 5.5, 9.5 |
 | `partition` | It stayed at 85 to 92% for the remaining 12 s |
 | `delay1000` | It was at 72% after 10 s, and at 100% after 16 s, in the last sample |
+| `crowd` | 6.5 in one run; another stayed at 64% |
+
+Chat's p99 was back within 10 ms of its earlier value, and stayed there, only after `restart`, `delay200` and `loss5`. Each of its windows has under 100 exchanges, and the cause was not traced.
+
+After `crowd`, the guards still refused a new user 17 s later, in both runs. In the one examined, the crowd's 40 clients held 143 circuits, and asked for more about once a second each.

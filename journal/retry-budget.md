@@ -53,10 +53,10 @@ Virtual time on Linux 6.12. The figure is the time from the end of the fault unt
 - Late handshakes cannot start a backoff by themselves. A busy client behind a slow uplink has them all the time, through both guards. This is by reading; it was not run.
 - Closing unused circuits and spacing racing builds were within the noise, and are not in the client.
 
-The other cases, one run each: 20% of loss 8.6 s, 1 s of delay 10.7 s, and a line of 3 Mbit/s 4.9 s. The commit "Try dampers for repairs, and returns to a transfer's route" has the later variants.
+A second seed took 12.2 s. The other cases, one run each: four times the size 13.7 s, 20% of loss 8.6 s, 1 s of delay 10.7 s, and a line of 3 Mbit/s 4.9 s (never without the backoff). The commit "Try dampers for repairs, and returns to a transfer's route" has the later variants.
 
 **Not fixed: the collapse without a fault.** In a trace, eight exchanges began within 0.2 s and queued for 80 ms. About every exchange then moved once, which filled the FIFO within a second, and the first losses started the notices.
-These are each client's *first* moves, so no backoff can see them coming. It happened in one of three seeds with the backoff, which then ends it. Preventing it takes cheaper probes after a notice, or fewer heartbeats.
+These are each client's *first* moves, so no backoff can see them coming. With the backoff it happened in two of six seeds within 36 s, and in one of three with an earlier variant. Those runs ended before a full recovery; in the two that lasted longer, the drops and the median were falling. Preventing it takes cheaper probes after a notice, or fewer heartbeats.
 
 ## Cost to a single relay's failure
 
@@ -68,7 +68,10 @@ The first 44 s of `failover`, one run each:
 | Also delaying a group's moves after both of its circuits stalled | 251 | 401 |
 | Also after a stall that ended before the move was confirmed | **656** | 385 |
 
-A saturated network has needless moves all the time, so they must not delay the next one. Neither rule could prevent the collapse without a fault, and both were dropped.
+A saturated network has needless moves all the time, so they must not delay the next one. Neither rule can act on a client's first move, which starts the collapse without a fault, and both were dropped.
+
+With everything that the client now does, including the third circuit and [returning transfers](home-routes.md), the whole of `failover` gave 251 and 241 ms, with gaps of 399 and 423 ms. 0.3.0's published figures are 248 and 392 ms.
+The slowest teardown took 3.7 s in `fault-chain` and 3.4 s in `fault-chain-one-way`; before, at most 3.7 and 3.5 s.
 
 ## A third circuit
 
@@ -82,6 +85,9 @@ Now it builds a third circuit, once in 30 s. In `provider-outage`, 40% of the gu
 
 A tenth of the clients should lose both guards, which fits the second group, but the records do not say which did. The first group misses a target of 1.5 s slightly: two stalls take 0.6 s to detect, a build and a resume 0.35 s,
 and each attempt through a failed relay another 0.35 s. These runs waited 400 ms from the first stall; the client now waits 150 ms from the second.
+In a run of that version, 13 sessions waited 0.6 to 1.5 s and 5 waited 2.6 to 3.4 s.
+
+It has a cost. When all 72 streams of `shared-line` closed in the same instant, both circuits of most clients stalled, and 144 builds joined the burst. In that run a write waited for over 1 s, which three such runs without third circuits did not show.
 
 ## Feedback loops
 
@@ -92,5 +98,5 @@ and each attempt through a failed relay another 0.35 s. These runs waited 400 ms
 | Stall, move, resent data | Two at once, then one in 2 s; 0.5 s later in a backoff |
 | Two stalls, third circuit | One in 30 s |
 | Late handshake, racing build | Six for each group; the timeout follows the handshakes' durations |
-| Refusal, retry | One probe for each relay and 0.3 s |
+| Refusal, retry | One probe for each relay and 0.3 s; for spares and standbys, about one a second. Refusals start no backoff |
 | Lost heartbeat, notice, probes, more loss | One notice for each circuit in 3 s. **That is not below the line's capacity**, so it ends only with the teardowns |
