@@ -28,9 +28,17 @@ Turns of different workers are ordered by the `Shard` that already orders bulk w
 
 With all three, and workers only in the exit, `exit-workers` has an excess p99 of 4.8 to 6.3 ms and 16.3 to 16.5 Mbit/s with each count.
 
+Before the shared request queue, 16 workers in every daemon still had first bytes after 1.1 to 1.2 s and an idle p99 of 79 to 87 ms there.
+The final build has 0.54 s and 55 to 65 ms, and one worker 0.45 s and the same idle p99.
+
 We never isolated why two workers stayed at the initial limit. By reading, each subtracted the other's share from a limit that grows only while 85% of it is used.
 
-**What is left.** Each arrival from a server takes up to three short locks that all workers share. Their cost was not measured, since the machine was too busy for runs above 100 Mbit/s.
+**What is left.** Two results still depend on the worker count, and their causes are not isolated:
+
+- With 16 workers in every daemon, the longest gap of `home-relay` is 0.90 s, and with four 0.46 s (one run each).
+- `slow-clients` misses P3 in five runs of five with 16 workers (56 to 236 ms), and with one worker in two of six. None of those five had a failed stream.
+
+Each arrival from a server takes up to three short locks that all workers share. Their cost was not measured, since the machine was too busy for runs above 100 Mbit/s.
 If it shows at 10 Gbit/s, a worker can lease tokens for a whole tick and batch its meter's input. A worker releases its own newest request, so the order of requests among workers is not exact.
 
 ## Limits that could only fall

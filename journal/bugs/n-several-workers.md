@@ -1,6 +1,6 @@
 # Results that depend on the number of workers
 
-**Found by** a review of the data path's shared state. No scenario in CI had more than one worker. **Fixed** by one controller per node: see `../bandwidth-controller.md` for the figures after the fix.
+**Found by** a review of the data path's shared state. No scenario in CI had more than one worker. **Fixed** by one controller per node: see `../bandwidth-controller.md` for the figures after the fix, and for what still differs.
 
 Virtual time on Linux 6.12. The ranges are the review's three seeds on 0.3.0, and the last column is our later runs.
 
