@@ -138,6 +138,27 @@ async fn a_read_opens_the_window_by_about_the_requested_bytes() {
     }
 }
 
+/// The kernel would drop the next segment, and its server would wait for a retransmission timeout.
+#[tokio::test]
+async fn a_buffer_shrinks_neither_below_its_window_nor_below_its_content_while_segments_arrive() {
+    for byte_count in [5000, 25_000] {
+        let (socket, mut server) = connect_pair(InitialWindow::FirstFlight).await;
+        let mut buffer = ReceiveBuffer::default();
+        buffer.take_control(&socket).unwrap();
+        buffer.widen_window(&socket, 20_000).unwrap();
+        server.write_all(&vec![0; byte_count]).unwrap();
+        wait_until(|| socket.count_unread_bytes() == byte_count);
+        buffer.count_arrivals(&socket);
+        let used_memory = socket.count_receive_memory();
+        let free_memory = socket
+            .read_receive_buffer_size()
+            .unwrap()
+            .saturating_sub(used_memory);
+        buffer.prepare_opening(&socket, 0, true).unwrap();
+        assert!(socket.read_receive_buffer_size().unwrap() >= free_memory.max(used_memory));
+    }
+}
+
 #[tokio::test]
 async fn reads_do_not_autotune_the_buffer() {
     let (socket, mut buffer) = connect_backlogged_socket().await;

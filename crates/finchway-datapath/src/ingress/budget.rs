@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::{
     SEGMENT_PAYLOAD_BYTES,
     meter::RATE_TIME_CONSTANT,
-    receive_buffer::{DEFAULT_WINDOW_BYTES, FIRST_WINDOW_BYTES},
+    receive_buffer::{DEFAULT_WINDOW_BYTES, FIRST_WINDOW_BYTES, MAX_FIRST_ANSWER_BYTES},
     to_wire_bytes,
 };
 
@@ -137,6 +137,10 @@ impl WindowBudget {
         self.rate
     }
 
+    pub fn is_measured(&self) -> bool {
+        self.is_measured
+    }
+
     pub fn is_loaded(&self) -> bool {
         self.is_loaded
     }
@@ -177,9 +181,11 @@ impl WindowBudget {
         let (shared, is_request) = (self.shared.lock(), lessee == Lessee::Request);
         let (leased_at, byte_count) = shared.latest_leases[usize::from(is_request)];
         let interval = byte_count as f64 / (lessee.get_min_fraction() * self.rate);
-        // A request may overdraw the bucket by one turn, and so never waits for it.
-        let min_tokens =
-            f64::from(is_request) * (shared.extra_depth - self.get_burst_bytes() as f64);
+        // A request may overdraw the bucket by one turn, and so never waits for it. Without load, it
+        // does not wait for one other request either.
+        let max_debt = (self.get_burst_bytes() as f64)
+            .max(f64::from(!self.is_loaded) * to_wire_bytes(MAX_FIRST_ANSWER_BYTES));
+        let min_tokens = f64::from(is_request) * (shared.extra_depth - max_debt);
         (shared.bucket.compute_ready_time(min_tokens, now))
             .min((leased_at + Duration::from_secs_f64(interval)).max(now))
     }

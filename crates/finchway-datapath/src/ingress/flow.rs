@@ -9,7 +9,8 @@ use super::{
     budget::{WindowBudget, WindowLease},
     flight_timer::FlightTimer,
     receive_buffer::{
-        FIRST_WINDOW_BYTES, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, ReceiveBuffer, WINDOW_UNIT_BYTES,
+        FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, ReceiveBuffer,
+        WINDOW_UNIT_BYTES,
     },
     refill_timer::RefillTimer,
     stream_input::STARVED_BYTES,
@@ -24,9 +25,9 @@ pub(super) const NEAR_ROUND_TRIP: Duration = Duration::from_millis(1);
 /// A backlog that drains for longer than a server's retransmission timeout gets an early turn.
 const EARLY_TURN_DELAY: Duration = Duration::from_millis(300);
 
-/// An answer that takes this long beyond the round trip counts as empty. If answers that only wait in
-/// the downlink's queue did, more requests would leave, and lengthen that queue.
-const RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
+/// After this long beyond the round trip, an answer counts as empty, and a narrowed window is restored.
+/// If bytes that only wait in the downlink's queue had that effect, they would lengthen the queue.
+pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum FlowState {
@@ -57,6 +58,8 @@ pub(super) struct ServerFlow {
     pub active_at: Option<Instant>,
     /// When a server that sends nothing more has become idle.
     pub idle_at: Instant,
+    /// When the buffer is next checked for a lost segment, which raises no event.
+    pub loss_check_at: Option<Instant>,
     /// Until when the unread bytes wait for more to arrive.
     pub read_at: Option<Instant>,
     /// The bytes by which the turn that is due opens the window.
@@ -65,6 +68,9 @@ pub(super) struct ServerFlow {
     pub narrowed_bytes: Option<usize>,
     /// The bytes that have arrived since the latest request.
     pub answer_bytes: usize,
+    /// The unread bytes wait for `idle_at`. If they end the answer, only their read can announce a first
+    /// window again.
+    pub awaits_restoration: bool,
     pub needs_ack: bool,
     /// The server has waited for the latest turn, and nothing has arrived since.
     pub has_waited: bool,
@@ -96,10 +102,12 @@ impl ServerFlow {
             lease: WindowLease::default(),
             active_at: None,
             idle_at: now,
+            loss_check_at: None,
             read_at: None,
             grant_bytes: None,
             narrowed_bytes: None,
             answer_bytes: 0,
+            awaits_restoration: false,
             needs_ack: false,
             has_waited: false,
             memory_limit_bytes: FIRST_WINDOW_BYTES,
@@ -123,9 +131,10 @@ impl ServerFlow {
 
     /// Returns the time after which a server that has not used its window has nothing to send.
     pub fn get_idle_timeout(&self) -> Duration {
-        match self.state {
-            FlowState::AwaitingResponse { .. } => self.refills.get_min_rtt() + RESPONSE_TIMEOUT,
-            _ => self.refills.get_timeout(),
+        if matches!(self.state, FlowState::AwaitingResponse { .. }) || self.awaits_restoration {
+            self.refills.get_min_rtt() + RESPONSE_TIMEOUT
+        } else {
+            self.refills.get_timeout()
         }
     }
 
@@ -144,14 +153,31 @@ impl ServerFlow {
         self.has_short_segment && !buffer.has_reached_edge()
     }
 
+    /// Returns whether the server may be about to fill the rest of a small window.
+    pub fn awaits_short_segment(&self, buffer: &ReceiveBuffer) -> bool {
+        !self.has_short_segment
+            && buffer.is_full()
+            && buffer.get_unread_bytes() < FIRST_FLIGHT_BYTES
+    }
+
+    /// Call after an arrival. A transfer that is blocked can look finished, and restoring the windows of
+    /// many would overflow the downlink. So if that `is_loaded`, only an answer below a segment counts.
+    pub fn detect_end_of_narrowed_answer(&mut self, buffer: &ReceiveBuffer, is_loaded: bool) {
+        self.awaits_restoration = buffer.is_narrowed()
+            && self.has_short_segment
+            && (self.answer_bytes < self.segment_bytes
+                || (!is_loaded && buffer.has_unused_window()));
+    }
+
     /// Returns whether the server is idle if it sends nothing more until `idle_at`.
     pub fn may_be_idle(&self, buffer: &ReceiveBuffer) -> bool {
-        self.has_short_segment && !buffer.is_full()
+        self.awaits_restoration || (self.has_short_segment && !buffer.is_full())
     }
 
     /// Starts the next answer, for which the request advertises `window_bytes`.
     pub fn start_answer(&mut self, window_bytes: usize) {
         self.window.set_size(window_bytes);
+        self.awaits_restoration = false;
         // The server may have had nothing to send before this request.
         self.refills.cancel_sample();
         (self.answer_bytes, self.has_short_segment) = (0, true);
@@ -220,6 +246,10 @@ impl ServerFlow {
         );
         // What arrives in one iteration of the event loop shows how fast the downlink is at least.
         let max_bytes = burst_bytes.max(2 * std::mem::take(&mut self.max_arrival_bytes));
+        // On a line that is faster than its guessed rate, a flight arrives within a few turns, and those
+        // must replace it.
+        let max_bytes =
+            max_bytes.max(usize::from(!budget.is_measured()) * buffer.get_unread_bytes());
         let size = (open_bytes + self.compute_free_bytes(buffer, unsent_bytes))
             .max(self.deficit_bytes)
             .max(budget.get_step_bytes())

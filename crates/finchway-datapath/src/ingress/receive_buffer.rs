@@ -156,6 +156,16 @@ impl ReceiveBuffer {
             || self.unread_bytes + SEGMENT_PAYLOAD_BYTES > self.to_window_bytes(self.total_memory)
     }
 
+    /// Returns whether the empty buffer would admit less than a first flight.
+    pub fn is_narrowed(&self) -> bool {
+        self.to_window_bytes(self.total_memory) < FIRST_FLIGHT_BYTES
+    }
+
+    /// Returns whether the peer has left some of the advertised window unused.
+    pub fn has_unused_window(&self) -> bool {
+        self.unread_bytes + WINDOW_UNIT_BYTES < self.to_window_bytes(self.total_memory)
+    }
+
     /// Returns the most that the peer can send without a read: its segments may have no overhead, and
     /// each ACK then extends the window.
     pub fn get_max_open_bytes(&self) -> usize {
@@ -195,6 +205,7 @@ impl ReceiveBuffer {
     /// the bytes that this admits in the end. ACKs add to it if segments take less memory than the kernel assumes.
     ///
     /// The free memory never falls, because the kernel has advertised it, and would drop the segments.
+    /// Pass `is_arriving` if the next segment may follow within microseconds.
     pub fn prepare_opening(
         &mut self,
         socket: &dyn SocketIo,
@@ -221,9 +232,9 @@ impl ReceiveBuffer {
                 1.0
             };
             let memory = ((window_bytes as f64 / ratio) as usize)
-                .max(self.get_free_memory())
-                // Until the read, the kernel drops what arrives at a buffer that is smaller than its content.
-                .max(usize::from(is_arriving && !self.is_full()) * self.used_memory)
+                // This exceeds the free memory by that of out-of-order segments, which no read frees.
+                .max(self.total_memory.saturating_sub(self.unread_bytes))
+                .max(self.compute_min_memory(socket, is_arriving))
                 .max(MIN_MEMORY);
             if memory + WINDOW_UNIT_BYTES < self.total_memory {
                 // Linux doubles the value, after it has applied `rmem_max`.
@@ -235,8 +246,34 @@ impl ReceiveBuffer {
         if needs_growth {
             self.is_ratio_known |= self.raise_capacity(socket, window_bytes)?;
         }
+        if window_bytes < FIRST_FLIGHT_BYTES {
+            // See `narrow_window`.
+            socket.set_option(SocketOption::DelayedAck)?;
+        }
         let new_memory = self.total_memory.saturating_sub(kept_memory);
         Ok((new_memory as f64 * payload_ratio.max(self.window_ratio).min(1.0)) as usize)
+    }
+
+    /// Returns the opening that restores a first window. Linux announces it only if the window doubles.
+    pub fn compute_restoring_bytes(&self) -> usize {
+        match self.get_open_bytes() {
+            FIRST_FLIGHT_BYTES.. => 0,
+            open_bytes => (FIRST_WINDOW_BYTES - open_bytes).max(open_bytes + 2 * WINDOW_UNIT_BYTES),
+        }
+    }
+
+    /// Enlarges a buffer that out-of-order segments have filled. With `tcp_shrink_window`, the kernel
+    /// closes the window then, and would never accept the missing segment.
+    pub fn admit_retransmission(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
+        let used_memory = socket.count_receive_memory();
+        let min_free_memory = MIN_MEMORY.max(self.total_memory / 8);
+        if used_memory > self.used_memory && used_memory + min_free_memory > self.total_memory {
+            self.raise_capacity(
+                socket,
+                self.to_window_bytes(used_memory + 2 * min_free_memory),
+            )?;
+        }
+        Ok(())
     }
 
     /// Makes the next segment advertise at least `window_bytes`.
@@ -257,7 +294,8 @@ impl ReceiveBuffer {
         socket.set_option(SocketOption::ReceiveBufferSize(window_bytes / 2))?;
         self.total_memory = socket.read_receive_buffer_size()?;
         self.raise_capacity(socket, window_bytes)?;
-        // Each ACK rounds a window up, and the server would send that remainder on its persist timer.
+        // An ACK within a small window rounds it up, and the server sends that remainder on its persist
+        // timer. With `tcp_shrink_window` it rounds it down, and the kernel drops the last segment.
         socket.set_option(SocketOption::DelayedAck)
     }
 
@@ -305,6 +343,16 @@ impl ReceiveBuffer {
 
     fn get_free_memory(&self) -> usize {
         self.total_memory.saturating_sub(self.used_memory)
+    }
+
+    /// Returns the least size at which nothing is dropped until the next read. The kernel drops what
+    /// arrives at a buffer that is smaller than its content.
+    fn compute_min_memory(&self, socket: &dyn SocketIo, is_arriving: bool) -> usize {
+        if self.get_free_memory() < MIN_MEMORY {
+            return 0;
+        }
+        let used_memory = socket.count_receive_memory();
+        usize::from(is_arriving || used_memory > self.used_memory) * 2 * used_memory
     }
 
     fn to_window_bytes(&self, memory: usize) -> usize {

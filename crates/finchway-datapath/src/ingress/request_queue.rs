@@ -144,6 +144,13 @@ impl RequestQueue {
         (held_share.max(ordinary_share) / flights_per_answer) as usize
     }
 
+    /// Takes the loss of the privilege. The held requests then keep their windows, and so need room for them.
+    pub fn cancel_withdrawals(&mut self) {
+        if (self.requests.back()).is_some_and(|request| request.can_withdraw_window) {
+            (self.requests.iter_mut()).for_each(|request| request.can_withdraw_window = false);
+        }
+    }
+
     /// Takes a popped request that gets less than a first flight.
     pub fn record_surge(&mut self, now: Instant) {
         if self.get_surge_start(now).is_none() {

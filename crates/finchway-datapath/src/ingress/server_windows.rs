@@ -23,7 +23,7 @@ use super::{
     budget::{Lessee, WindowBudget},
     cpu_shortage::CpuShortage,
     downlink::{Budget, Downlink},
-    flow::{FlowState, NEAR_ROUND_TRIP, ServerFlow},
+    flow::{FlowState, NEAR_ROUND_TRIP, RESPONSE_TIMEOUT, ServerFlow},
     receive_buffer::{FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, ReceiveBuffer},
     refill_timer::MIN_ROUTE_CHANGE,
     request_queue::RequestQueue,
@@ -40,6 +40,9 @@ const BACKLOGGED: Source = Source::Declared(Demand::NEW_BACKLOG);
 
 /// A turn that has waited for this long is a [`Lessee::LateTurn`].
 const LATE_TURN_WAIT: Duration = Duration::from_millis(500);
+
+/// Below a server's least retransmission timeout.
+const LOSS_CHECK_INTERVAL: Duration = Duration::from_millis(180);
 
 /// Most interactive answers are no larger.
 const SMALL_ANSWER_BYTES: usize = 3 * SEGMENT_PAYLOAD_BYTES;
@@ -165,6 +168,7 @@ impl ServerWindows {
             self.turns.record_hidden_backlog(flow.id, now);
         }
         flow.record_arrival(buffer, byte_count, unsent_bytes, now);
+        flow.detect_end_of_narrowed_answer(buffer, self.budget.is_loaded());
         self.budget.record_arrival(&mut flow.lease, byte_count, now);
         if buffer.is_full() {
             self.budget.return_lease(&mut flow.lease, now);
@@ -173,7 +177,7 @@ impl ServerWindows {
         let has_ended = flow.has_message_ended(buffer);
         // Among many first answers, a large one would delay the first bytes of the others.
         let is_in_surge = is_awaited && self.has_backlog(now);
-        let is_bulk = buffer.is_full()
+        let is_bulk = (buffer.is_full() && !flow.awaits_restoration)
             || (is_in_surge && !has_ended && flow.answer_bytes > SMALL_ANSWER_BYTES);
         let source = if is_bulk { BACKLOGGED } else { Source::Local };
         (self.turns).record_arrival(flow.id, byte_count, source, now);
@@ -277,6 +281,7 @@ impl ServerWindows {
         if socket.is_withdrawing_window() {
             return Ok(None);
         }
+        self.check_for_loss(flow, buffer, socket, now)?;
         if flow.idle_at <= now && !flow.is_request_held() {
             self.finish_answer(flow, now);
             if flow.may_be_idle(buffer) && flow.state != FlowState::Idle {
@@ -292,6 +297,15 @@ impl ServerWindows {
             return Ok(Some(ReadKind::Turn));
         }
         self.request_turn(flow, buffer, unsent_bytes, now);
+        // With `tcp_shrink_window`, an ACK before the last short segment of a window would withdraw that.
+        let segment_duration =
+            Duration::from_secs_f64(to_wire_bytes(SEGMENT_PAYLOAD_BYTES) / self.budget.get_rate());
+        if flow.needs_ack
+            && flow.awaits_short_segment(buffer)
+            && self.defer_read(flow, segment_duration.max(NEAR_ROUND_TRIP), now)
+        {
+            return Ok(None);
+        }
         if mem::take(&mut flow.needs_ack) {
             socket.set_option(SocketOption::QuickAck)?;
         }
@@ -306,7 +320,10 @@ impl ServerWindows {
                 flow.read_at = None;
                 return Ok(Some(ReadKind::Turn));
             } else if flow.state == FlowState::Idle {
-                buffer.prepare_opening(socket, 0, false)?;
+                let is_restored =
+                    mem::take(&mut flow.awaits_restoration) || !self.budget.is_loaded();
+                let byte_count = usize::from(is_restored) * buffer.compute_restoring_bytes();
+                buffer.prepare_opening(socket, byte_count, flow.is_near())?;
                 return Ok(Some(ReadKind::Turn));
             }
         }
@@ -343,6 +360,29 @@ impl ServerWindows {
         self.budget.compute_ready_time(lessee, now)
     }
 
+    /// Keeps the window of a silent server open for a retransmission, if it may have been sending.
+    fn check_for_loss(
+        &mut self,
+        flow: &mut ServerFlow,
+        buffer: &mut ReceiveBuffer,
+        socket: &dyn SocketIo,
+        now: Instant,
+    ) -> io::Result<()> {
+        if flow.loss_check_at.take_if(|time| *time <= now).is_some() && flow.idle_at <= now {
+            buffer.admit_retransmission(socket)?;
+        }
+        let may_be_sending =
+            flow.grant_bytes.is_some() || now < flow.idle_at + 3 * LOSS_CHECK_INTERVAL;
+        let may_fill_window = flow.answer_bytes + FIRST_FLIGHT_BYTES
+            > buffer.get_open_bytes().min(2 * FIRST_FLIGHT_BYTES);
+        if may_be_sending && may_fill_window && flow.loss_check_at.is_none() {
+            flow.loss_check_at = Some(now + LOSS_CHECK_INTERVAL);
+            self.timers
+                .push(Reverse((now + LOSS_CHECK_INTERVAL, flow.key)));
+        }
+        Ok(())
+    }
+
     /// Returns whether the buffer holds a whole low-rate message. Its server may never use the window
     /// again, so it is read without a lease.
     fn is_low_rate_message(&self, flow: &ServerFlow, buffer: &ReceiveBuffer, now: Instant) -> bool {
@@ -363,6 +403,7 @@ impl ServerWindows {
         let step_bytes = self.budget.get_step_bytes();
         if self.turns.is_scheduled(flow.id)
             || flow.state == FlowState::Idle
+            || flow.awaits_restoration
             || self.is_low_rate_message(flow, buffer, now)
             || !flow.needs_turn(buffer, unsent_bytes, step_bytes, now)
         {
@@ -402,9 +443,11 @@ impl ServerWindows {
         grant_bytes: usize,
         now: Instant,
     ) -> io::Result<()> {
+        // The ACK for the first part of a read makes a near server send before the last part.
         let is_arriving = flow
             .active_at
-            .is_some_and(|time| now - time < NEAR_ROUND_TRIP);
+            .is_some_and(|time| now - time < NEAR_ROUND_TRIP)
+            || (flow.is_near() && !buffer.is_full());
         let (was_full, open_bytes) = (buffer.is_full(), buffer.get_open_bytes());
         let grant_bytes = buffer.prepare_opening(socket, grant_bytes, is_arriving)?;
         (self.budget).extend_lease(&mut flow.lease, grant_bytes, Some(Lessee::Turn), now);
@@ -416,7 +459,7 @@ impl ServerWindows {
         } else {
             flow.refills.cancel_sample();
         }
-        (flow.read_at, flow.needs_ack) = (None, false);
+        (flow.read_at, flow.needs_ack, flow.awaits_restoration) = (None, false, false);
         flow.idle_at = now + flow.get_idle_timeout();
         if flow.may_be_idle(buffer) || flow.state != FlowState::Receiving {
             self.timers.push(Reverse((flow.idle_at, flow.key)));
@@ -438,6 +481,10 @@ impl ServerWindows {
         {
             (self.source.lock().delay)
                 .record_answer((now - released_at).saturating_sub(min_rtt), now);
+        }
+        if now > flow.idle_at + 2 * RESPONSE_TIMEOUT {
+            // The server's answer had ended, so the time since its last turn is no queueing delay.
+            flow.refills.cancel_sample();
         }
         if let Some(sample) = flow.flights.take_sample(byte_count, now) {
             let is_bulk = self.turns.is_bulk(flow.id, now);

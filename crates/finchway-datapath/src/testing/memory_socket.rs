@@ -153,8 +153,8 @@ impl Wire {
     }
 
     #[cfg(test)]
-    pub fn allow_window_withdrawal(&self, side: usize) {
-        self.0.lock()[side].can_withdraw_window = true;
+    pub fn allow_window_withdrawal(&self, side: usize, is_allowed: bool) {
+        self.0.lock()[side].can_withdraw_window = is_allowed;
     }
 
     #[cfg(test)]

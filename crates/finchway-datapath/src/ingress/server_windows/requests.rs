@@ -107,6 +107,9 @@ impl ServerWindows {
         if flow.state != FlowState::RequestHeld {
             return;
         }
+        if !socket.can_withdraw_window() {
+            self.requests.lock().cancel_withdrawals();
+        }
         let is_overdue = self.budget.compute_ready_time(Lessee::Request, now) > now;
         let rate = f64::from(!is_overdue) * self.budget.get_rate();
         let window_bytes =

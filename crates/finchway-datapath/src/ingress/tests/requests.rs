@@ -3,6 +3,7 @@
 use super::server_model::{ENDLESS, Exit, RATE};
 use crate::{
     ingress::{
+        SEGMENT_PAYLOAD_BYTES,
         receive_buffer::{FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES},
         to_wire_bytes,
     },
@@ -71,13 +72,59 @@ fn a_window_that_shrank_during_one_answer_admits_a_first_flight_of_the_next() {
     run_in_both_modes(|mut exit| {
         (0..100).for_each(|_| _ = exit.send_request(10, ENDLESS));
         exit.run_for(3000);
-        let key = exit.send_request(10, 100_000);
-        exit.run_for(4000);
+        // An answer that ends in a full segment leaves its window narrowed.
+        let key = exit.send_request(10, 70 * SEGMENT_PAYLOAD_BYTES);
+        exit.run_for(8000);
         assert!(exit.streams[key].get_window_bytes() < FIRST_FLIGHT_BYTES);
         exit.repeat_request(key, 0);
         exit.run_for(100);
         assert_first_flights(&exit, &[key]);
     });
+}
+
+/// Returns an exit after 200 simultaneous answers of `answer_bytes`, and its streams.
+fn finish_surge(answer_bytes: usize) -> (Exit, [StreamKey; 200]) {
+    let mut exit = Exit::with_privilege(true);
+    let keys = [(); 200].map(|()| exit.send_request(10, answer_bytes));
+    exit.run_for(12_000);
+    (exit, keys)
+}
+
+fn assert_windows_are_restored(answer_bytes: usize) {
+    let (exit, keys) = finish_surge(answer_bytes);
+    let windows = keys.map(|key| exit.streams[key].get_window_bytes());
+    assert!(
+        windows
+            .iter()
+            .all(|&byte_count| byte_count >= FIRST_FLIGHT_BYTES),
+        "an idle window admits less than a first flight: {windows:?}"
+    );
+}
+
+#[test]
+fn a_withdrawn_window_is_restored_after_a_short_answer() {
+    assert_windows_are_restored(200);
+}
+
+/// Known issue: a transfer that ends under load leaves no byte whose read could announce a larger window.
+/// If this no longer panics, remove the issue from the README.
+#[test]
+#[should_panic(expected = "admits less than a first flight")]
+fn a_narrowed_window_is_restored_after_every_transfer() {
+    assert_windows_are_restored(100_000);
+}
+
+#[test]
+fn messages_that_follow_a_surge_are_no_queueing_delay() {
+    for answer_bytes in [200, 1448, 100_000] {
+        let (mut exit, keys) = finish_surge(answer_bytes);
+        for key in keys {
+            exit.streams[key].answer_bytes += 1000;
+            exit.streams[key].fill_window(exit.now);
+            exit.run_for(1);
+            assert!(exit.compute_delay().is_none_or(|delay| delay < 1.0));
+        }
+    }
 }
 
 #[test]
@@ -112,6 +159,16 @@ fn used_streams_that_wake_together_keep_their_windows_and_build_no_queue_without
         STREAM_COUNT * (200 + ANSWER_BYTES)
     );
     assert_first_flights(&exit, &keys);
+}
+
+#[test]
+fn a_surge_builds_no_queue_after_the_privilege_is_lost() {
+    let mut exit = Exit::with_privilege(true);
+    let keys = [(); 300].map(|()| exit.send_request(10, ENDLESS));
+    exit.run_for(20);
+    (keys.iter()).for_each(|&key| exit.streams[key].wire.allow_window_withdrawal(0, false));
+    let max_queue = exit.run_for(1000);
+    assert!(max_queue < 40.0, "the downlink queued {max_queue} ms");
 }
 
 #[test]

@@ -31,7 +31,7 @@ const REQUEST_BYTES: usize = 100;
 
 pub struct Stream {
     pub input: StreamInput,
-    wire: Wire,
+    pub wire: Wire,
     socket: Socket,
     server: Socket,
     pub round_trip: Duration,
@@ -163,9 +163,7 @@ impl Exit {
         let (wire, [socket, server]) = Wire::create_pair(0, WireSettings::default());
         InitialWindow::FirstFlight.prepare_socket(&*socket).unwrap();
         wire.set_capacity(ENDLESS);
-        if self.has_privilege {
-            wire.allow_window_withdrawal(0);
-        }
+        wire.allow_window_withdrawal(0, self.has_privilege);
         let (mut input, key) = (
             StreamInput::new(&*TcpStreamIo::wrap_socket(socket.clone())),
             self.streams.peek_next_key(),

@@ -54,7 +54,7 @@ fn a_window_that_closed_long_ago_waits_for_the_budget() {
     exit.circuit_rate = ENDLESS;
     let (utilization, max_queue) = exit.measure_second();
     assert!(
-        utilization > 0.95 && max_queue < 10.0,
+        utilization > 0.95 && max_queue < 15.0,
         "{utilization} {max_queue}"
     );
 }
