@@ -80,7 +80,7 @@ pub enum StreamError {
          needs a SOCKS5 password that ends in +private"
     )]
     ServiceNotAuthorized,
-    #[error("the hidden service is not running")]
+    #[error("the hidden service is not running, or cannot reach its gateways")]
     ServiceStopped,
     #[error("the hidden service has restarted, or has moved to another host")]
     ServiceRestarted,

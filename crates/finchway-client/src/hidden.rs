@@ -176,6 +176,12 @@ impl HiddenNode {
     }
 }
 
+/// A build is cheap, so its delay doubles only with every third failure. It then stays near a quarter of
+/// the outage so far, which is what it adds to the outage.
+fn compute_build_delay(failure_count: u32, initial: Duration, maximum: Duration) -> Duration {
+    compute_retry_delay(failure_count.div_ceil(3), initial, maximum)
+}
+
 /// Returns a delay that doubles from `initial` with each failure up to `maximum`, with jitter.
 fn compute_retry_delay(failure_count: u32, initial: Duration, maximum: Duration) -> Duration {
     let factor = 2u32.saturating_pow(failure_count.saturating_sub(1));

@@ -82,6 +82,7 @@ struct SessionStream {
     is_bulk: bool,
     /// The stream has opened or sent data, so it waits for its instance as long as that keeps it.
     may_resume: bool,
+    has_opened: bool,
     /// `None` while the service has confirmed the stream's attachment.
     waiting_since: Option<Instant>,
     /// The fetches since the request that have found no new gateway.
@@ -209,6 +210,7 @@ impl Session {
                     instance: None,
                     is_bulk: false,
                     may_resume: false,
+                    has_opened: false,
                     waiting_since: Some(now),
                     futile_fetch_count: 0,
                 };
@@ -249,7 +251,9 @@ impl Session {
             }
             StreamEvent::EarlyDataSent => stream.may_resume = true,
             _ if attach_count != stream.attach_count => {}
-            StreamEvent::Opened => (stream.may_resume, stream.waiting_since) = (true, None),
+            StreamEvent::Opened => {
+                (stream.may_resume, stream.has_opened, stream.waiting_since) = (true, true, None)
+            }
             StreamEvent::OpenFailed(ResetReason::Busy) => {
                 (stream.circuit_id, stream.instance, stream.may_resume) = (None, None, false);
                 self.obstacle = StreamError::ServiceFull;
@@ -398,7 +402,8 @@ impl Session {
             {
                 return Err(StreamError::ServiceRestarted);
             }
-            if stream.instance.is_none()
+            // A request that has never been confirmed does not wait for the end of a possible outage.
+            if !stream.has_opened
                 && stream.futile_fetch_count >= MIN_FUTILE_FETCH_COUNT
                 && self.instances[&key].is_unknown_to_gateways()
             {

@@ -64,6 +64,7 @@ pub(crate) struct ClientEnd {
     far_end: Option<Identity>,
     /// Present until the stream first opens.
     request: Option<(Target, Vec<u8>)>,
+    has_replied_early: bool,
     /// Includes the time for which the host had been suspended.
     first_sent_at: Option<Instant>,
     /// The far end is known to have received everything below this offset.
@@ -89,6 +90,7 @@ impl ClientEnd {
             token,
             far_end: None,
             request: Some((target, success_reply)),
+            has_replied_early: false,
             first_sent_at: None,
             confirmed_offset: 0,
             last_data_at: now,
@@ -156,7 +158,13 @@ impl ClientEnd {
     pub fn reply_early(&mut self, connection: &mut Connection) {
         if let Some((_, success_reply)) = &mut self.request {
             connection.write_reply(&std::mem::take(success_reply));
+            self.has_replied_early = true;
         }
+    }
+
+    /// Returns whether the application has been told of a success, and so expects its data to arrive.
+    pub fn has_replied(&self) -> bool {
+        self.has_opened() || self.has_replied_early
     }
 
     pub fn has_opened(&self) -> bool {

@@ -112,7 +112,7 @@ impl Node {
         })
     }
 
-    /// Stops every task before `service` can send anything about its end.
+    /// Ends the node without a shutdown, and releases its data directory.
     fn kill(mut self, service: Service) {
         drop(self.runtime.take());
         drop((self, service));
@@ -174,6 +174,10 @@ fn public_service_carries_streams_and_every_failure_names_its_cause() {
         StreamError::ConnectionReset
     );
     assert!(host.client.get_service_statuses().is_empty());
+    // The circuit that has carried the reset is still open.
+    let error = visitor.connect(name).err();
+    let expected = [StreamError::ConnectionRefused, StreamError::ServiceStopped];
+    assert!(expected.map(Some).contains(&error), "{error:?}");
     wait_until("the client finds the service stopped", || {
         visitor.connect(name).err() == Some(StreamError::ServiceStopped)
     });
@@ -270,6 +274,46 @@ fn stream_survives_the_pause_of_each_relay_and_the_loss_of_a_guard_and_a_middle(
     }
 }
 
+/// The proxy reports success before the service has confirmed the stream, which a paused guard delays.
+#[test]
+fn data_before_an_abort_arrives_although_the_stream_was_unconfirmed() {
+    let testnet = Testnet::start(&["--relays=12"]);
+    let (host, key) = (Node::start(&testnet, "host"), ServiceKey::generate());
+    let (sender, requests) = std::sync::mpsc::channel();
+    let address = start_tcp_server(move |mut stream| {
+        let mut request = Vec::new();
+        let is_reset = stream.read_to_end(&mut request).is_err();
+        let _ = sender.send((request, is_reset));
+    });
+    let _service = host.publish(&key, address, None);
+    let destination = format!("{}:{PORT}", key.get_name());
+    let _first_stream = testnet.open_stream(&destination);
+    let guards = testnet
+        .manifest
+        .relays
+        .iter()
+        .filter(|relay| relay.name.contains("guard"));
+    for length in [100, 40_000] {
+        guards
+            .clone()
+            .for_each(|guard| send_signal(guard.pid, Signal::STOP));
+        let mut stream = testnet.open_stream(&destination);
+        stream.write_all(&PAYLOAD[..length]).unwrap();
+        // The loopback interface delivers this many bytes within the write.
+        socket2::SockRef::from(&stream)
+            .set_linger(Some(Duration::ZERO))
+            .unwrap();
+        drop(stream);
+        std::thread::sleep(Duration::from_millis(100));
+        guards
+            .clone()
+            .for_each(|guard| send_signal(guard.pid, Signal::CONT));
+        let (request, is_reset) = requests.recv_timeout(TIMEOUT).unwrap();
+        assert_eq!((request.len(), is_reset), (length, true));
+        assert!(request == PAYLOAD[..length]);
+    }
+}
+
 /// Counts the requests of one byte that it receives, and answers each.
 fn start_counting_server() -> (SocketAddr, Arc<AtomicUsize>) {
     let count = Arc::new(AtomicUsize::new(0));
@@ -286,16 +330,32 @@ fn start_counting_server() -> (SocketAddr, Arc<AtomicUsize>) {
 
 #[test]
 fn streams_stay_with_their_instance_and_are_reset_once_only_another_one_runs() {
-    let ((testnet, host, visitor), key) = (start_network(), ServiceKey::generate());
+    let ((testnet, second_host, visitor), key) = (start_network(), ServiceKey::generate());
     let name = key.get_name();
     let [(first_address, first_count), (second_address, second_count)] =
         [(); 2].map(|()| start_counting_server());
     let get_counts = || [&first_count, &second_count].map(|count| count.load(Ordering::Relaxed));
-    let service = host.publish(&key, first_address, None);
+    // The first host is a process, so that it can end without resetting anything.
+    let host = &testnet.manifest.clients[0];
+    let copy_key = || ServiceKey::from_expanded_bytes(key.as_expanded_bytes());
+    ServiceKey::load_or_store(
+        &host.config.with_file_name("data"),
+        &"first".parse().unwrap(),
+        copy_key,
+    )
+    .unwrap();
+    let entry = format!(r#"name = "first", ports = {{ {PORT} = "{first_address}" }}"#);
+    reload_config(
+        host,
+        &format!(r#"services = [{{ {entry}, authorized_clients = ["*"] }}]"#),
+        0,
+    );
+    wait_until("the first host has published the service", || {
+        (testnet.fetch_client_status().services.iter()).any(|service| service.is_published)
+    });
     let mut stream = visitor.connect(name).unwrap();
     visitor.assert_echoes(&mut stream, b"a");
 
-    let second_host = Node::start(&testnet, "second");
     let _second_service = second_host.publish(&key, second_address, None);
     let mut other_stream = visitor
         .connect_with(name, PORT, &create_isolated_options())
@@ -305,7 +365,7 @@ fn streams_stay_with_their_instance_and_are_reset_once_only_another_one_runs() {
     assert_eq!(get_counts().iter().sum::<usize>(), 3);
     let counts = get_counts();
 
-    host.kill(service);
+    kill_node(host);
     visitor.run(stream.write_all(b"d")).unwrap();
     assert_eq!(
         visitor.wait_for_reset(&mut stream),

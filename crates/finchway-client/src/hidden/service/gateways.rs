@@ -120,7 +120,7 @@ impl GatewayKeeper {
     }
 
     fn update_routes(&mut self, view: &NetworkView) -> Result<(), StreamError> {
-        let guard_identities = self.select_guards()?;
+        let guard_identities = self.select_guards(view)?;
         let guards = guard_identities.map(|guard| {
             view.get_relay(&guard)
                 .filter(|_| !self.node.is_excluded(&guard))
@@ -158,13 +158,21 @@ impl GatewayKeeper {
     }
 
     /// Returns the guard of each group.
-    fn select_guards(&mut self) -> Result<[Identity; GROUP_COUNT], StreamError> {
+    fn select_guards(
+        &mut self,
+        view: &NetworkView,
+    ) -> Result<[Identity; GROUP_COUNT], StreamError> {
         let (mut guards, mut reserves) = self.node.list_guards();
         if guards
             .iter()
             .any(|guard| guard.state == GuardState::Connected)
         {
             self.guards_down_since = None;
+            // One guard carries both groups while the other is down. Otherwise the loss of a guard would
+            // leave two routes until its replacement, and two more failures would stop the service.
+            guards.retain(|guard| {
+                guard.state != GuardState::Down && view.get_relay(&guard.identity).is_some()
+            });
         } else if self
             .guards_down_since
             .get_or_insert_with(Instant::now)

@@ -47,7 +47,7 @@ impl JoinedCircuit {
         let is_withdrawn = self.state.stop.run_until_cancelled(serve).await.is_none();
         // While the circuit stays, its client sends new streams here and not to the next instance.
         if is_withdrawn && self.state.has_resets_to_deliver.load(Ordering::SeqCst) {
-            sleep(RESET_DELIVERY_DELAY).await;
+            let _ = timeout(RESET_DELIVERY_DELAY, self.answer_streams(None)).await;
         }
         self.circuit.close();
     }

@@ -29,7 +29,7 @@ use super::{ServiceState, joined_circuit::JoinedCircuit};
 use crate::hidden::{
     HiddenNode,
     builder::{HopFailure, ShortRoute},
-    compute_retry_delay,
+    compute_build_delay,
 };
 
 const LISTENER_COUNT: usize = 8;
@@ -45,8 +45,8 @@ const MIN_CIRCUIT_LIMIT: usize = 64;
 /// A client has had no time to open a stream on a younger circuit.
 const MIN_EVICTION_AGE: Duration = Duration::from_secs(2);
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// A service's circuits through one guard.
 #[derive(Default)]
@@ -153,7 +153,7 @@ impl RouteHealth {
 
     fn get_retry_delay(&self) -> Option<Duration> {
         let count = self.0.lock().as_ref()?.count;
-        Some(compute_retry_delay(count, MIN_RETRY_DELAY, MAX_RETRY_DELAY))
+        Some(compute_build_delay(count, MIN_RETRY_DELAY, MAX_RETRY_DELAY))
     }
 }
 

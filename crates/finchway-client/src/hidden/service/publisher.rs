@@ -264,7 +264,10 @@ impl Publisher {
     /// A client asks every store before it gives up, so one suffices. The first report waits for most
     /// of them, since each miss costs the client a round trip.
     fn report_publication(&self, today: Day) {
-        let edition = &self.editions[&today];
+        // The view's time can advance after the editions' update.
+        let Some(edition) = self.editions.get(&today) else {
+            return;
+        };
         let count_stores = |is_counted: fn(&StoreState) -> bool| {
             edition
                 .stores

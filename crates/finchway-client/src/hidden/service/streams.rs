@@ -74,11 +74,14 @@ impl ServiceState {
             .insert((client, stream.create_aborter()));
         let registry = self.streams.clone();
         let registration = Registration { registry, index };
+        if self.stop.is_cancelled() {
+            return stream.reject(ResetReason::ConnectionRefused);
+        }
         if !self.is_authorized(client.as_ref()) || stream.target.kind != TargetKind::Connect {
             return stream.reject(ResetReason::NotPermitted);
         }
         let address = self.ports.lock().get(&stream.target.port).copied();
-        let Some(address) = address.filter(|_| !self.stop.is_cancelled()) else {
+        let Some(address) = address else {
             return stream.reject(ResetReason::ConnectionRefused);
         };
         let data_path = &node.shared.data_path;

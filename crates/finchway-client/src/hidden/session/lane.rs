@@ -7,7 +7,7 @@ use finchway_transport::{Circuit, CircuitHealth};
 use tokio::time::Instant;
 
 use super::{CircuitId, Clock, FAILURE_MEMORY, Task, instance::Instance};
-use crate::hidden::compute_retry_delay;
+use crate::hidden::{compute_build_delay, compute_retry_delay};
 
 /// A stream that ends sooner takes no second one of the service's listening circuits.
 const STANDBY_DELAY: Duration = Duration::from_millis(250);
@@ -169,7 +169,7 @@ impl Lane {
     pub fn record_failure(&mut self, now: Instant) {
         self.failure_count += 1;
         self.retry_time =
-            now + compute_retry_delay(self.failure_count, MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+            now + compute_build_delay(self.failure_count, MIN_RETRY_DELAY, MAX_RETRY_DELAY);
     }
 
     /// Returns false once the lane has been unused for [`IDLE_TIMEOUT`].

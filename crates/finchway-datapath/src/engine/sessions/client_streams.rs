@@ -272,7 +272,9 @@ impl Sessions {
         context: &mut Context,
     ) {
         let stream = &mut *self.streams[key];
-        let has_failed = stream.has_failed();
+        // An application that has had its reply may have written data before it aborted.
+        let has_failed = stream.get_failure_reason().is_some()
+            || (stream.has_socket_failed() && stream.awaits_reply());
         stream.handle_ending_event(EndingEvent::Rewound, context.now);
         let Side::Client(client) = &mut stream.side else {
             return;

@@ -204,10 +204,11 @@ impl StreamState {
                 // A client that has the reset never resumes, so a lost echo must not leave data behind.
                 && (matches!(self.side, Side::Client(_)) || self.is_input_acknowledged())
         };
-        // An application that leaves before its reply expects nothing to be delivered.
+        // An application that leaves before its reply expects nothing to be delivered. After an early
+        // reply, the reset waits for the confirmation, since a far end that is still connecting drops its data.
         if !connection.has_failed()
             || self.has_server_finished()
-            || !(is_sent() || self.is_unopened())
+            || !((is_sent() && !self.is_unopened()) || self.awaits_reply())
         {
             return None;
         }
@@ -228,7 +229,11 @@ impl StreamState {
             && (self.sender.is_finished() || !self.sender.is_ended())
     }
 
-    pub(super) fn is_unopened(&self) -> bool {
+    pub fn awaits_reply(&self) -> bool {
+        matches!(&self.side, Side::Client(client) if !client.has_replied())
+    }
+
+    fn is_unopened(&self) -> bool {
         matches!(&self.side, Side::Client(client) if !client.has_opened())
     }
 

@@ -128,7 +128,7 @@ impl StreamState {
             connection.finish_reads();
             connection.record_failure();
         }
-        self.is_unopened()
+        self.awaits_reply()
             || self
                 .shutdown_deadline
                 .is_some_and(|deadline| now >= deadline)
