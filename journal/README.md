@@ -6,7 +6,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 
 ## Bugs
 
-[`bugs/`](bugs) has one entry for each bug that 0.3.0 fixes or lists as known: who found it, its cause, the attempts, the test and the cost. Names with `f` and a number were known at 0.2.0, and those with `n` were found later.
+[`bugs/`](bugs) has one entry for each bug that was fixed or listed as known since 0.2.0: who found it, its cause, the attempts, the test and the cost. Names with `f` and a number were known at 0.2.0, and those with `n` were found later.
 
 - [base-of-0.3](bugs/base-of-0.3.md): The daemon that those fixes start from.
 - [boundary-values](boundary-values.md): Hostile values at every position, and the fuzz targets.
@@ -28,8 +28,11 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 
 ## Downlink and flow control
 
+- [window-leases](window-leases.md): A first flight for every server, and further bytes as leases of one budget.
+- [window-helper](window-helper.md): The privileged process that withdraws a window.
+- [bandwidth-controller](bandwidth-controller.md): One downlink controller for all workers, and limits that rise again.
 - [ingress](ingress.md): Announced rates and servers' windows.
-- [server-windows](server-windows.md): Opening a server's window by an exact amount.
+- [server-windows](server-windows.md): Opening a server's window by an exact amount. **Replaced** by [window-leases](window-leases.md).
 - [downlink-estimator](downlink-estimator.md): Telling a downlink's queue from jitter, losses and false reports.
 - [credit](credit.md): The size of credit windows.
 - [downlinks](downlinks.md): Spacing credit grants. **Replaced** by [ingress](ingress.md).
@@ -52,6 +55,8 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [standbys](standbys.md): Ready standby circuits against building on demand.
 - [stream-resume](stream-resume.md): Exactly-once delivery across circuits.
 - [stream-ends](stream-ends.md): The rules by which a stream ends.
+- [stream-ending-states](stream-ending-states.md): Those rules as explicit states, and a test of every order of events.
+- [stream-io](stream-io.md): Streams without sockets.
 - [stream-lifetime](stream-lifetime.md): The earlier timers. **Partly replaced** by [stream-ends](stream-ends.md).
 - [liveness](liveness.md): Dating heartbeats. Its timers are **replaced** by [failover](failover.md).
 - [latency-after-faults](latency-after-faults.md): Why resumed downloads delayed other streams.
@@ -59,12 +64,29 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 ## Client
 
 - [paths-and-guards](paths-and-guards.md): Two guards, lasting paths and the client's state machine.
+- [pool-states](pool-states.md): Explicit states in the pool, and one order of routes.
+- [client-library](client-library.md): The client as a library, with the proxies on top.
 - [client-rules](client-rules.md): Reference for the retry rules and rate limits.
 - [circuit-building](circuit-building.md): Racing, probing and spares. **Partly replaced** by [paths-and-guards](paths-and-guards.md) and [standbys](standbys.md).
 - [proxy-protocols](proxy-protocols.md): SOCKS4, lookups and plain HTTP.
 
+## Recovery
+
+- [retry-budget](retry-budget.md): Backing off repairs, so that a shared line recovers.
+- [home-routes](home-routes.md): Returning transfers to their routes after an outage.
+- [former-primaries](former-primaries.md): Freeing the slots of a circuit that its streams have left.
+- [address-changes](address-changes.md): Learning of a new address from netlink.
+
+## Protocol and hidden services
+
+- [link-version-4](link-version-4.md): Explicit tags and negotiated extensions.
+- [hop-roles](hop-roles.md): Roles in place of positions, and a far end that dials.
+- [hidden-services](hidden-services.md): Gateways, joined circuits and sessions.
+- [service-directory](service-directory.md): Names, descriptors and stores.
+
 ## Admission and memory
 
+- [stream-memory](stream-memory.md): Reserving memory for credit and kernel buffers.
 - [admission](admission.md): When a node refuses, and the bounds on peers.
 - [false-refusals](false-refusals.md): Refusals of load that fits, and `max_circuits` as a ceiling.
 - [refusal-latency](refusal-latency.md): Where a refusal waits.
@@ -73,11 +95,12 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [mass-start](mass-start.md): Thousands of downloads that start at once.
 - [mass-close](mass-close.md): Closing 20,000 circuits at once.
 - [memory-after-bursts](memory-after-bursts.md): Resend buffers, and returning memory.
-- [stalled-holders](stalled-holders.md): Memory that stalled streams hold.
+- [stalled-holders](stalled-holders.md): Memory that stalled streams hold. **Partly replaced** by [stream-memory](stream-memory.md).
 
 ## Engine and CPU
 
 - [engine-without-io](engine-without-io.md): The data path as a state machine.
+- [engine-layers](engine-layers.md): Splitting the engine into links, forwarder and sessions.
 - [data-path-ownership](data-path-ownership.md): One data path for all daemons, on several workers.
 - [link-io](link-io.md): Sharded schedulers against I/O threads, and epoll against io_uring.
 - [busy-relay](busy-relay.md): The cost of 3,000 links and 25,000 circuits.
@@ -96,12 +119,16 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [network-successors](network-successors.md): Replacing authorities in a running network.
 - [configuration](configuration.md): Flat files, units, errors and reloads.
 - [operations](operations.md): `testnet up`, `status` and the Debian package.
+- [manual-structure](manual-structure.md): The manual's layout, and which known issues are not bugs.
 - [exit-resolver](exit-resolver.md): An exit's DNS, and reporting its own failures.
 - [quota](quota.md): The monthly quota under a wrong clock.
 
 ## Test methods
 
 - [network-emulation](network-emulation.md): Namespaces, shapers and the delay line.
+- [impairments](impairments.md): Loss, reordering, CPU quotas and used streams.
+- [headline-latency](headline-latency.md): The excess p99, and what counts as recovered.
+- [harness-binary](harness-binary.md): Keeping the harness out of the packaged daemon.
 - [virtual-time](virtual-time.md): Sweeps under User-Mode Linux.
 - [many-machines](many-machines.md): One scenario on many machines.
 - [engine-simulation](engine-simulation.md): Seeded tests of the engine.
