@@ -21,6 +21,9 @@ The client replaces a former primary after a minute, but relays admit standbys o
 
 In one of eight runs with the frame, a write waited 1.5 s and two circuits were torn down falsely. We did not trace that. The three runs without the frame had neither.
 
+A single relay's failure costs about the same. In the first 30 s of `failover`, three seeds, the added p99 was 240 to 250 ms without the frame and 241 to 257 ms with it.
+The longest gap exceeded its 500 ms once in each variant, with 567 and 605 ms. `fault-chain` tore down within 3.4 s in two seeds.
+
 ## Details
 
 - **The ends need no command.** `Protect` already tells both that a circuit is a standby. One that then has no streams for a period is deactivated, so the far end frees its slot without a frame.
