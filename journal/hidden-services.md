@@ -21,13 +21,13 @@ No cheap repair exists. A second relay of the client's choice would fit the cell
 
 All figures are from virtual time on Linux 6.12, with a debug build.
 
-**First answers**, in *d*, on `service-first-answer.toml`: 16 relays and links of 50 ms, the same for both systems. Finchway ran three seeds, and Tor 0.4.9.11 two.
+**First answers**, in *d*, on `service-first-answer.toml`: 16 relays and links of 50 ms, the same for both systems. Finchway and Tor 0.4.9.11 ran three seeds each.
 
 | | Finchway: median, p99 | Tor: median, p99 |
 |---|---|---|
-| A new name (70 requests a run) | 44 in each run; 48 to 52 | 73 and 74; 97 and 101 |
-| A known name, 65 s after the previous request (4 or 5 a run) | 28 in each run, on a new circuit | 28 and 32, on a circuit that it had kept open |
-| A round trip on an open stream | 14; 14 | 14; 18 and 19 |
+| A new name (70 requests a run) | 44 in each run; 48 to 52 | 73 to 74; 93 to 101 |
+| A known name, 65 s after the previous request (4 or 5 a run) | 28 in each run, on a new circuit | 28 to 32, on a circuit that it had kept open |
+| A round trip on an open stream | 14; 14 | 14; 18 to 19 |
 
 So a new name is 1.7 times as fast as with Tor, not twice. Tor was faster here than in the earlier measurement, probably because the harness turns off its learned build timeout.
 The second row does not compare like with like: with an open circuit Finchway needs one round trip, 14 *d*, since it does not wait for the confirmation of the stream. Tor's 73 *d* without a circuit is the earlier figure.
@@ -41,14 +41,30 @@ The first name after ten minutes without one has no spare circuit, which adds 12
 |---|---|---|---|
 | Twelve relays of 20 Mbit/s, three of them full | 10 and 11 ms | 13 and 14 ms | 0.29 s |
 | Six relays of 10 Mbit/s, at 76 to 98% of their lines | 14 and 14 ms | 20 and 22 ms | 0.39 s |
-| Twelve of 10 Mbit/s, and all streams of a client in one session (one run) | 12 ms | 20 ms | 0.21 s |
+| Twelve of 10 Mbit/s, and all streams of a client in one session | 12 and 13 ms | 19 and 20 ms | 0.27 s |
 
 **Faults.** `service-faults.toml` kills, stops, pauses or cuts off one relay after another. In two runs of 120 s no stream failed, and no byte was wrong.
 But recovery was slow in the first version: a message that a fault hit gained 0.24 s at the median and 2.4 s at p90, and the longest gap was 4.2 s.
 A standby that was built during an outage had to use the surviving guard or group, and stayed there, so the next fault hit both circuits.
 Two stalled circuits and two stalled builds also filled the lane until the teardowns. A lane now replaces such a standby, and races six circuits instead of four, after 0.5 s instead of 1 s.
 
-The same runs showed two flaws beside it. A gateway answered a silent service with a refusal, which is expected within 10 ms; it now closes the circuit.
+I then ran that version on a lighter schedule, with faults 5 to 10 s apart, and all checks passed in three runs. That was a mistake: the first schedule, which the scenario has again, still failed.
+One service had lost a guard for good and the other for 3 s. It came back only after 20 s, because half of its routes stayed unused, and both ends had backed off to several seconds.
+Now one guard carries all four routes while the other is down, and the delay of builds doubles with every third failure. The two changes were measured only together.
+
+| Version, on the first schedule | Longest gap of a transfer, by seed | Opens that failed |
+|---|---|---|
+| Standbys are replaced | 17.4, 3.3 and 4.0 s | 3, 0 and 0 |
+| And the two changes above | 3.5, 8.2 and 8.2 s | 0, 0 and 1 |
+
+No open stream was reset in any run, and every teardown took under 3 s. Each run draws its own relays, so equal seeds are not equal situations, and three runs do not show that the second version is better.
+**The scenario still fails its bounds on recovery in two runs of three.** Relays that restart with empty disks leave it for good, so by the end a client can have one guard, and a service's four routes can share one of six middles.
+The failed open and one gap of 8 s came after a guard had left, during cuts of another. The other gap lasted as long as a middle's cut; I did not check which routes had that middle.
+The checker also reports 8 s for one fetch after a graceful stop, although that stream's history shows it finished within a second. That is unexplained.
+
+An independent checker, with short faults of up to three relays or clients at once, saw no reset and no wrong byte, and gaps of up to 38 s, before the last two changes. It also found [a loss of data](bugs/n-abort-after-early-reply.md).
+
+The first runs showed two flaws beside it. A gateway answered a silent service with a refusal, which is expected within 10 ms; it now closes the circuit.
 And the history checker took a killed relay for the far end when that had not yet recorded its next channel, which would have excused the loss of its streams.
 
 ## Sessions outside the pool
