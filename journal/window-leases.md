@@ -98,7 +98,8 @@ Under load, only an answer below one segment is therefore restored.
 | | 0.3.0 | Now |
 |---|---|---|
 | Cut replies of 12 kB, of 90 requested, at 10, 50, 200 and 1,000 Mbit/s, on new and measured exits, in both modes (real time) | 76 on a new exit at 50 Mbit/s | 1 in all 16 runs |
-| Greetings, of 30 | 24 there | 0 from 50 Mbit/s; 2 to 9 at 10, where the FIFO overflows |
+| Greetings, of 30 | 24 there | 0 from 50 Mbit/s; 2 to 9 at 10, where the FIFO overflows and plain TCP loses 20 |
+| Last first byte when 250 used streams fetch 40 kB at 10 Mbit/s (real time, one run each) | 7.9 to 8.3 s | 0.71 s with the privilege, and 7.8 s without; plain TCP 7.0 s |
 | Idle p99 of `symmetric-50`, over a median of 75 ms | 115 | 76 |
 | Longest gap of `used-wake` | 8.5 s | 0.76 to 0.80 s |
 | `exit-downlink`, added p99 | 20 to 32 ms | 20 to 31 ms |
