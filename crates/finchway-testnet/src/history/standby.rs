@@ -93,8 +93,6 @@ fn index_circuits<'a>(
     circuits
 }
 
-/// A history does not say which circuit is a stream's standby, so every candidate has to be intact.
-/// The answer does not depend on what the stream did after the fault.
 /// Returns the nodes that a circuit shares with its standby: the client, and the exit or hidden service.
 fn find_shared_nodes<'a>(path: &[&'a str]) -> Option<[&'a str; 2]> {
     match *path {
@@ -104,6 +102,8 @@ fn find_shared_nodes<'a>(path: &[&'a str]) -> Option<[&'a str; 2]> {
     }
 }
 
+/// A history does not say which circuit is a stream's standby, so every candidate has to be intact.
+/// The answer does not depend on what the stream did after the fault.
 fn has_intact_standby(
     disruption: &Disruption,
     circuits: &HashMap<[&str; 2], Vec<Circuit>>,
