@@ -23,6 +23,9 @@ use crate::{
     error::StreamError, pool::IsolationKey, random::create_rng, route::Relay, status::GuardState,
 };
 
+/// The guard and the vanguard. A service that runs a gateway sees the later hops of a route.
+pub const SECRET_HOP_COUNT: usize = 2;
+
 /// A new name needs one for its store, one for its gateway and one for the standby.
 const SPARE_COUNT: usize = 4;
 /// How long the client keeps spares after it has used a name.
@@ -63,15 +66,20 @@ pub struct Avoidance {
 }
 
 impl Avoidance {
-    pub fn compute_cost(&self, relay: &Identity) -> (bool, usize) {
+    fn compute_cost(&self, relay: &Identity) -> (bool, usize) {
         let routes = self.routes.iter().filter(|route| route.contains(relay));
         (self.failed_relays.contains(relay), routes.count())
     }
 
-    /// Guards and vanguards are not avoided here, since the gaps in the third hops would reveal them.
+    /// The cost of `relay` as a third hop or gateway. Guards and vanguards are not avoided there,
+    /// since a service could find them by the relays that the client never chooses.
+    pub fn compute_visible_cost(&self, relay: &Identity) -> (bool, usize) {
+        let routes = (self.routes.iter()).filter(|route| route[SECRET_HOP_COUNT..].contains(relay));
+        (self.failed_relays.contains(relay), routes.count())
+    }
+
     fn excludes_third_hop(&self, relay: &Identity) -> bool {
-        self.failed_relays.contains(relay)
-            || self.routes.iter().any(|route| route[2..].contains(relay))
+        self.compute_visible_cost(relay) != (false, 0)
     }
 }
 
@@ -308,5 +316,21 @@ impl HiddenNode {
                 () = sleep(SPARE_CHECK_INTERVAL) => failed_relays.clear(),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gateway_is_not_avoided_for_being_the_guard_or_the_vanguard() {
+        let route = [1, 2, 3, 4].map(|byte| Identity([byte; 32]));
+        let avoidance = Avoidance {
+            failed_relays: Vec::new(),
+            routes: vec![route.to_vec()],
+        };
+        let use_counts = route.map(|relay| avoidance.compute_visible_cost(&relay).1);
+        assert_eq!(use_counts, [0, 0, 1, 1]);
     }
 }

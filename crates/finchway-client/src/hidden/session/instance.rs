@@ -105,7 +105,7 @@ impl Instance {
             candidates
                 .into_iter()
                 .min_by_key(|(entry, _, failure_time)| {
-                    let (is_failing, use_count) = avoidance.compute_cost(&entry.gateway);
+                    let (is_failing, use_count) = avoidance.compute_visible_cost(&entry.gateway);
                     let recent_time = failure_time.filter(|time| now - *time < FAILURE_MEMORY);
                     (
                         recent_time,

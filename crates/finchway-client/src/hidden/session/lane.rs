@@ -7,7 +7,7 @@ use finchway_transport::{Circuit, CircuitHealth};
 use tokio::time::Instant;
 
 use super::{CircuitId, Clock, FAILURE_MEMORY, Task, instance::Instance};
-use crate::hidden::{compute_build_delay, compute_retry_delay};
+use crate::hidden::{client_routes::SECRET_HOP_COUNT, compute_build_delay, compute_retry_delay};
 
 /// A stream that ends sooner takes no second one of the service's listening circuits.
 const STANDBY_DELAY: Duration = Duration::from_millis(250);
@@ -68,12 +68,18 @@ impl LaneCircuit {
     }
 
     /// Counts the relays whose failure would hit both circuits. A group stands for the service's guard.
+    ///
+    /// Guards and vanguards are compared only with each other. A service could otherwise name a relay
+    /// as its gateway, and learn from the replacement of the standby that it is the client's guard.
     fn count_shared_relays(&self, other: &Self) -> usize {
-        let shared = self
-            .route
-            .iter()
-            .filter(|relay| other.route.contains(relay));
-        shared.count() + usize::from(self.entry.group == other.entry.group)
+        let [own_hops, other_hops] =
+            [self, other].map(|circuit| circuit.route.split_at(SECRET_HOP_COUNT));
+        let count_shared = |first: &[Identity], second: &[Identity]| {
+            first.iter().filter(|relay| second.contains(relay)).count()
+        };
+        count_shared(own_hops.0, other_hops.0)
+            + count_shared(own_hops.1, other_hops.1)
+            + usize::from(self.entry.group == other.entry.group)
     }
 
     fn is_sound(&self) -> bool {
@@ -260,5 +266,38 @@ impl Lane {
             None => !clock.has_reached(circuit.start_time + self.stall_timeout),
         });
         promising.count() <= usize::from(needs_standby) && clock.has_reached(self.retry_time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use finchway_protocol::service::GatewayHandle;
+
+    use super::*;
+
+    fn create_circuit(route: [u8; 4], group: u8) -> LaneCircuit {
+        let route = route.map(|byte| Identity([byte; 32]));
+        let entry = GatewayEntry {
+            gateway: route[3],
+            handle: GatewayHandle([0; 16]),
+            group,
+        };
+        let task = Task::new(tokio::spawn(async { None }));
+        LaneCircuit::new(0, entry, route.to_vec(), task, Instant::now())
+    }
+
+    #[tokio::test]
+    async fn a_standby_is_not_replaced_because_a_gateway_is_a_guard_or_a_vanguard() {
+        let primary = create_circuit([1, 2, 3, 4], 0);
+        for (route, expected_count) in [
+            ([5, 6, 7, 1], 0),
+            ([5, 6, 7, 2], 0),
+            ([4, 6, 7, 8], 0),
+            ([1, 6, 7, 8], 1),
+            ([5, 1, 7, 3], 2),
+        ] {
+            let count = create_circuit(route, 1).count_shared_relays(&primary);
+            assert_eq!(count, expected_count, "the standby's route is {route:?}");
+        }
     }
 }
