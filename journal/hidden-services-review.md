@@ -24,6 +24,15 @@ The leak was found by reading; no hostile service was built.
 Two unit tests cover the choice and the replacement. Both fail with `SECRET_HOP_COUNT` at 0, which is the earlier behaviour.
 When a new route is drawn, it still avoids a guard that is another route's gateway, since the service cannot see that choice.
 
+**The repair seems to cost recovery time in a small network.** These are three runs each of `service-faults.toml` for 25 s, in virtual time on Linux 6.12. The earlier build also lacks some unrelated commits, and the runs' routes were not examined.
+
+| | Excess p99 | Longest recovery after a kill | Throughput |
+|---|---|---|---|
+| Before | 246, 250 and 330 ms | 0.44 s | 18.4 to 21.0 Mbit/s |
+| After | 251, 1,413 and 2,215 ms | 2.3 s, in one run | 16.0 to 18.4 Mbit/s |
+
+No stream failed, and no byte was wrong. With a dozen relays, a gateway is often a vanguard of the other route. A secret guard is worth more than those seconds.
+
 ## State that a peer can make a node hold
 
 - **One client can take all streams of a public service.** It opened 683, the limit on a node with three services, and another client's connections were reset.
