@@ -51,3 +51,51 @@ One run each, on Linux 6.12, before any fix of these failures:
 | Guards behind one shared line, which falls to a tenth for 5 s | 43.6 of 44 | never | never |
 | The same without the fall | 0 | 0 | 0 |
 | Six relays of 4 Mbit/s, whose middles fall to a tenth for 10 s | 3.4 | 5 | 3.4 |
+
+## Real time against 0.3.0
+
+The README's result dated from 0.3.0, so we measured it again. Release builds of `e4d9536` (0.3.0) and `285fd2f` ran alternately on an otherwise idle
+32-core AMD EPYC guest with Linux 6.18.44, without a warm-up run. Each build used its own harness and scenario files, which differ only in one target.
+Each turn ran both scenarios, with seeds chosen for this batch:
+
+```sh
+finchway testnet run scenarios/symmetric-50.toml --seed SEED --output-directory symmetric-50
+finchway testnet run scenarios/cpu-bound.toml --seed SEED --output-directory cpu-bound
+```
+
+These are all the runs, in their order. All twelve passed every check, including `emulation.*`: in `symmetric-50` the generator's lateness
+had a p99 of 1.8 to 1.9 ms and the delay line's 0.3 ms, and the delay line dropped nothing. CPU time per byte is the user and system time of all relays
+in the loaded phase, divided by the verified bytes of the downloads.
+
+`symmetric-50`, with 1,009 to 1,029 loaded exchanges in a run. Times are in ms:
+
+| Seed | Build | Bare median | Idle median | Idle p99 | Loaded median | Loaded p99 | Loaded maximum | Excess p99 | Added p99 | Mbit/s | CPU, ns per byte |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 86101 | `e4d9536` | 76.5 | 76.9 | 117.8 | 78.8 | 81.9 | 83.6 | 5.0 | 2.2 | 40.9 | 90.8 |
+| 86101 | `285fd2f` | 76.5 | 77.1 | 80.4 | 79.1 | 82.3 | 83.9 | 5.1 | 3.9 | 41.0 | 95.7 |
+| 86102 | `e4d9536` | 76.3 | 76.8 | 117.5 | 79.2 | 84.5 | 91.0 | 7.8 | -12.1 | 41.0 | 92.2 |
+| 86102 | `285fd2f` | 76.3 | 76.5 | 77.6 | 79.2 | 83.0 | 84.6 | 6.5 | 5.6 | 41.2 | 87.6 |
+| 86103 | `e4d9536` | 76.5 | 76.9 | 117.1 | 79.2 | 86.7 | 88.7 | 9.8 | 7.4 | 40.8 | 88.4 |
+| 86103 | `285fd2f` | 76.4 | 77.1 | 103.5 | 79.1 | 82.6 | 83.7 | 5.4 | 4.2 | 40.9 | 100.6 |
+
+The report of `e4d9536` has no `excess_p99_ms`, so its excess is the loaded p99 minus the idle median of all flows. That formula gives 5.2, 6.5 and 5.5 for `285fd2f`.
+The idle p99 includes each flow's first exchange, which added p99 may omit.
+
+`cpu-bound`:
+
+| Seed | Build | Mbit/s | Middle's Gbit per CPU-second | Guards' | Exits' | All relays' CPU, ns per byte | Middle's peak RSS, MiB |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 86101 | `e4d9536` | 3,396 | 3.38 | 2.23 | 1.89 | 10.2 | 103 |
+| 86101 | `285fd2f` | 3,083 | 3.12 | 2.29 | 1.97 | 10.1 | 139 |
+| 86102 | `e4d9536` | 3,272 | 3.26 | 2.34 | 1.86 | 10.2 | 126 |
+| 86102 | `285fd2f` | 3,292 | 3.28 | 2.30 | 2.12 | 9.7 | 126 |
+| 86103 | `e4d9536` | 3,327 | 3.32 | 2.64 | 1.90 | 9.6 | 99 |
+| 86103 | `285fd2f` | 3,167 | 3.16 | 2.19 | 1.85 | 10.5 | 105 |
+
+- **The idle p99 fell** from 117 to 80 ms, and the ranges do not overlap. One run still had 103 ms. We did not trace it.
+- **The loaded p99 shows no proven gain.** Its median fell from 84.5 to 82.6 ms, which is inside the earlier build's range, and that build had the best single run.
+- **Added p99 ranks the builds the other way**, 2.2 against 4.2 ms, and gave -12 ms to the run with the second highest loaded p99. That is the fault that the excess avoids.
+- **CPU cost may have risen by 5%.** The median is 96 instead of 91 ns per byte in `symmetric-50`, and the middle of `cpu-bound` relays 3.16 instead of 3.32 Gbit per CPU-second.
+  Both medians are outside the earlier build's range, but the second seed favours the new build in both, and all relays of `cpu-bound` together cost the same, 10.1 against 10.2 ns.
+  Three runs do not settle it, and we took no profile.
+- Tor did not run in this batch. The 3.5 Gbit per CPU-second published with 0.3.0, 6.5 times Tor's, came from another batch, so we derive no new ratio.
