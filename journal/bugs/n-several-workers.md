@@ -24,3 +24,9 @@ The slow client of `link-identity` also has gaps of 1.0 to 1.4 s with one worker
 **Test.** Those scenarios must pass in `scripts/targets.toml`. Before the fix, we also ran all 23 required scenarios of `promises.toml` once with 2, 4 and 16 workers in every daemon. Only `slow-clients`
 missed a required check: with 16 workers, eight new streams were refused. `scripts/workers.toml` has it as an expected failure, and requires 19 others, which also passed with two more seeds. It leaves out `typing-1000`, which takes
 six minutes with 16 workers, `distant-links` and `shared-transfers`, and P4 of `home-relay` and `shared-transfers:slow-uplink`, whose longest gaps reached 0.90 and 0.75 s in one run of nine each.
+
+## A slow client still delays chat in some runs
+
+We made P3 of `link-identity:four` a required check too early: a few runs had added 1 ms, and one 33 ms. CI then failed with 74 ms on Linux 6.1.
+With eight seeds on each of three kernels, four workers added over 50 ms once (79 ms, on 6.1) and 26 ms once; the median was 1 ms. One worker added at most 9.5 ms.
+So the fix removed the usual case, which added 88 to 180 ms, but a second cause remains. It has not been traced. The check is an expected failure again, with its limit unchanged.
