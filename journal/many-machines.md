@@ -157,3 +157,13 @@ A run now takes one thread of each kind for 16 hosts, from four up to half the c
 
 That change was made on a shared host, where it could not be timed. Our one attempt, 64 relays with a debug build on four contended cores, had not finished its cold start after three minutes.
 There, the harness's polling for readiness took 0.4 cores, as much as the delay line.
+
+Two later runs of 160 relays and 1,500 clients used release builds on 32 cores, with seed 1:
+
+| Host | Packets late, p99 | Last client ready | False teardowns | Added p99 across saturated relays | Refusal p99 | Downloads |
+|---|--:|--:|--:|--:|--:|--:|
+| Other tests running | 5.7 ms, so no result | 138 s | 1,037 | 72 ms | 27 ms | 48 Mbit/s |
+| Idle | 0.4 ms | 14 s | 0 | 68 ms | 23 ms | 46 Mbit/s |
+
+On the idle host one process has valid timing, with half of the CPU time. That run misses P3 and P5. With eight processes, 0.3.0 had added 44 to 50 ms and carried 54 to 58 Mbit/s,
+so this may be a regression. The two versions have not been run alternately, and the cause has not been traced.
