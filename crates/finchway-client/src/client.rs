@@ -96,7 +96,6 @@ impl ClientCore {
             )?,
             connector: Connector::new(None),
             network_monitor: NetworkMonitor::start(),
-            awake_count: Arc::default(),
         };
         Self::start_driver(settings, services, pool, Some(data_directory))
     }
@@ -117,10 +116,9 @@ impl ClientCore {
         self.0.driver.subscribe()
     }
 
-    /// Returns whether the client has an open circuit, which proves that it can build one, or has closed
-    /// its circuits only because it is unused.
+    /// Returns whether the client has an open circuit, which proves that it can build one.
     pub fn is_ready(&self) -> bool {
-        self.0.driver.inspect_pool(Pool::is_ready)
+        self.0.driver.inspect_pool(Pool::has_open_circuit)
     }
 
     /// Has no timeout. Meanwhile, [`ClientStatus::problem`] says what the client lacks.

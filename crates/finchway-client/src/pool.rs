@@ -10,7 +10,6 @@ mod builds;
 mod circuit_set;
 mod circuits;
 mod diagnostics;
-mod dormancy;
 mod engine;
 mod event;
 mod fallback;

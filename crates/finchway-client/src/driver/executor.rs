@@ -103,7 +103,6 @@ impl Driver {
         ));
         let events = broadcast::Sender::new(MAX_PENDING_EVENTS);
         let is_hosting = watch::Sender::new(false);
-        services.record_dormancy(false);
         let executor = Executor {
             is_hosting: is_hosting.subscribe(),
             services,
@@ -236,9 +235,6 @@ impl Executor {
             for message in batch.drain(..) {
                 self.handle_message(pool, message, now);
             }
-            if *self.is_hosting.borrow() {
-                pool.record_use(now);
-            }
             pool.handle_timeout(now);
             let uplink = self.services.data_path.get_uplink();
             pool.set_slow_uplink_rate(uplink.get_slow_rate(Instant::now()));
@@ -252,7 +248,7 @@ impl Executor {
                     let _ = reply.send(link.clone());
                 }
             }
-            let is_ready = pool.is_ready();
+            let is_ready = pool.has_open_circuit();
             if std::mem::replace(&mut self.is_ready, is_ready) != is_ready {
                 let _ = self.events.send(ClientEvent::ReadinessChanged { is_ready });
             }
@@ -307,7 +303,6 @@ impl Executor {
             Effect::SetCaches(_) if self.data_directory.is_none() => {}
             Effect::SetCaches(guards) => self.services.subscriber.prefer_caches(guards),
             Effect::RefreshDirectory => self.services.subscriber.request_refresh(),
-            Effect::SetDormant(is_dormant) => self.services.record_dormancy(is_dormant),
             Effect::Build(order) => self.start_build(order),
             Effect::CloseCircuit(id) => self.get_circuit(id).close(),
             Effect::ReleaseCircuit(id) => drop(self.circuits.remove(&id)),
