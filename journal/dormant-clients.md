@@ -31,3 +31,5 @@ The links were still open when this client woke. Two minutes after its last circ
 - Downloads ask the guards first, as always. An authority is asked only if they cannot supply current lists. Meanwhile `status` can show that no list is current.
 - A published service, a request for a link by a hidden session, and a reload count as use. A hidden session's open streams do not: they have their own circuits, which stay open.
 - Clients of one process share their downloads, which slow down only when all are dormant.
+
+Commit `8287016` has the prototype, and the next commit removes it.
