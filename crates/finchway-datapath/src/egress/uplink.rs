@@ -6,7 +6,8 @@ use std::{
 };
 
 use finchway_scheduler::{
-    AckDelay, DelaySample, InputLimit, Pacer, RateController, SchedulerKind, TICK, Urgency,
+    AckDelay, DelaySample, InputLimit, Pacer, RateController, SchedulerKind, TICK, TestedRate,
+    Urgency,
 };
 use parking_lot::Mutex;
 
@@ -80,6 +81,14 @@ impl Uplink {
         let state = &mut self.state.lock();
         state.bandwidth_rate = bandwidth_rate;
         state.controller.set_ceiling(bandwidth_rate);
+        state.pacer.forget_estimates(now);
+        self.update_rates(state, now);
+    }
+
+    /// See [`RateController::assume_rate`].
+    pub fn assume_rate(&self, tested: TestedRate, now: Instant) {
+        let state = &mut self.state.lock();
+        state.controller.assume_rate(tested, now);
         state.pacer.forget_estimates(now);
         self.update_rates(state, now);
     }

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_scheduler::priority::Shard;
+use finchway_scheduler::{TestedRate, priority::Shard};
 use parking_lot::Mutex;
 
 use super::{
@@ -134,6 +134,14 @@ impl Downlink {
             requests: Arc::new(Mutex::new(RequestQueue::new(now))),
             turn_shards: Mutex::new(Shard::create_all(worker_count).collect()),
         }
+    }
+
+    /// Continues from the result of a test. A lower bound replaces only a lower estimate.
+    pub fn assume_rate(&self, tested: TestedRate, now: Instant) {
+        let state = &mut *self.state.lock();
+        state.estimator.assume_rate(tested);
+        let total_bytes = self.total_bytes.load(Relaxed) as f64;
+        state.update_budget(total_bytes, &self.servers, false, now.max(state.updated_at));
     }
 
     /// Returns the limit on input in bytes per second, once the downlink has held a queue.

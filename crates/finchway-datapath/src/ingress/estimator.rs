@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_scheduler::WindowedMinimum;
+use finchway_scheduler::{TestedRate, WindowedMinimum};
 
 use super::{
     SATURATED_FRACTION,
@@ -118,6 +118,20 @@ impl Estimator {
 
     pub fn get_arrival_rate(&self) -> f64 {
         self.arrivals.compute_accurate_rate()
+    }
+
+    /// Continues from the result of a test. A lower bound replaces only a lower capacity.
+    pub fn assume_rate(&mut self, tested: TestedRate) {
+        let rate = tested.rate as f64;
+        if tested.is_saturated {
+            let probe = RateProbe::from_test(rate);
+            (self.capacity, self.limit, self.probe) =
+                (rate, probe.compute_start_limit(), Some(probe));
+            self.quiet_duration = 0.0;
+        } else if rate > self.capacity {
+            self.probe.take_if(|probe| probe.is_exceeded_by(rate));
+            (self.capacity, self.limit) = (rate, self.limit.max(rate));
+        }
     }
 
     /// Without a measurement, starts from `capacity`, unless about as much has been assumed before.

@@ -37,6 +37,14 @@ impl RateProbe {
         }
     }
 
+    /// A test is as exact as several measurements that agree.
+    pub fn from_test(measured_capacity: f64) -> Self {
+        Self {
+            time_constant: MAX_TIME_CONSTANT / 2.0,
+            ..Self::new(measured_capacity)
+        }
+    }
+
     /// Returns the next probe, after a queue at `limit` has shown `capacity` and delayed a link by `link_delay`.
     pub fn restart_probe(&self, limit: f64, capacity: f64, link_delay: f64) -> Self {
         let tolerance = 2.0 * (capacity - subtract_margin(capacity));

@@ -43,8 +43,12 @@ impl Capacity {
         let is_only_link = (self.latest_link.1).is_none_or(|time| now - time > LIFETIME);
         if is_confirmed && (is_shared || is_only_link) {
             let min_rate = RESTART_GAIN * self.get_rate(now).unwrap_or(0.0);
-            self.confirmed = Some((rate.max(min_rate), now + LIFETIME));
-            self.proven_rate = 0.0;
+            self.confirm_rate(rate.max(min_rate), now);
         }
+    }
+
+    pub fn confirm_rate(&mut self, rate: f64, now: Instant) {
+        self.confirmed = Some((rate, now + LIFETIME));
+        self.proven_rate = 0.0;
     }
 }

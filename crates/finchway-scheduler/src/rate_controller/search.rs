@@ -33,6 +33,18 @@ pub(super) struct Search {
 }
 
 impl Search {
+    /// Returns a settled search, all of whose measurements have been `estimate`.
+    pub fn from_estimate(estimate: f64) -> Self {
+        Self {
+            estimate,
+            measurements: vec![estimate; MEASUREMENT_COUNT],
+            latest_measurement: estimate,
+            total_count: 2 * MEASUREMENT_COUNT,
+            low_count: 0,
+            target_rate: RESTART_GAIN * estimate,
+        }
+    }
+
     /// Returns whether the estimate rests on a single measurement, or on none.
     pub fn is_new(&self) -> bool {
         self.measurements.len() <= 1
