@@ -72,7 +72,6 @@ tests:
     input_series:
       - { series: finchway_directory_fresh_lists, values: 0x30 }
       - { series: finchway_directory_authorities, values: 3x30 }
-      - { series: finchway_quota_used_bytes, values: 1000x30 }
-      - { series: finchway_quota_limit_bytes, values: 1000x30 }
+      - { series: finchway_directory_paused, values: 1x30 }
     alert_rule_test:
       - { eval_time: 30m, alertname: FinchwayDirectoryStale, exp_alerts: [] }

@@ -68,10 +68,10 @@ groups:
           summary: The daemon does not answer on metrics_listen.
 
       - alert: FinchwayDirectoryStale
-        # A relay that has used its quota downloads lists less often.
+        # A dormant client, and a relay that has used its quota, download lists less often.
         expr: >-
           2 * finchway_directory_fresh_lists <= finchway_directory_authorities
-          unless finchway_quota_used_bytes >= (finchway_quota_limit_bytes > 0)
+          unless finchway_directory_paused == 1
         for: 20m
         labels: { severity: warning }
         annotations:

@@ -96,6 +96,7 @@ impl ClientCore {
             )?,
             connector: Connector::new(None),
             network_monitor: NetworkMonitor::start(),
+            awake_count: Arc::default(),
         };
         Self::start_driver(settings, services, pool, Some(data_directory))
     }
@@ -116,9 +117,10 @@ impl ClientCore {
         self.0.driver.subscribe()
     }
 
-    /// Returns whether the client has an open circuit, which proves that it can build one.
+    /// Returns whether the client has an open circuit, which proves that it can build one, or has closed
+    /// its circuits only because it is unused.
     pub fn is_ready(&self) -> bool {
-        self.0.driver.inspect_pool(Pool::has_open_circuit)
+        self.0.driver.inspect_pool(Pool::is_ready)
     }
 
     /// Has no timeout. Meanwhile, [`ClientStatus::problem`] says what the client lacks.

@@ -10,6 +10,7 @@ mod builds;
 mod circuit_set;
 mod circuits;
 mod diagnostics;
+mod dormancy;
 mod engine;
 mod event;
 mod fallback;

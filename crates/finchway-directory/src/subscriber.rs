@@ -8,7 +8,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use finchway_protocol::identity::Identity;
 use finchway_storage::DataDirectory;
 use parking_lot::Mutex;
-use prometheus_client::registry::Registry;
+use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
 use tokio::{
     sync::{Notify, watch},
     task::JoinSet,
@@ -31,7 +31,8 @@ const MAX_REFRESH_SPEEDUP: u32 = 4;
 /// The same for a node that is not ready yet. Its rate then falls back to the regular one.
 const MAX_RETRY_SPEEDUP: u32 = 16;
 /// A paused node still downloads after this many update intervals, so that it learns of a successor.
-const PAUSED_INTERVAL_FACTOR: u32 = 15;
+/// With the longest interval that is 7.5 hours, a third of a list's lifetime.
+const PAUSED_INTERVAL_FACTOR: u32 = 30;
 const RETRY_BACKOFF_FACTOR: f64 = 1.25;
 /// Servers that do not answer may be overloaded, by a network of which the client knows no size.
 const MAX_CLIENT_FAILURE_DELAY: Duration = Duration::from_secs(8);
@@ -57,6 +58,7 @@ struct SubscriberState {
     overdue_round: Notify,
     refresh_request: Notify,
     is_paused: watch::Sender<bool>,
+    paused_gauge: Gauge,
 }
 
 impl Subscriber {
@@ -104,6 +106,7 @@ impl Subscriber {
             overdue_round: Notify::new(),
             refresh_request: Notify::new(),
             is_paused: watch::Sender::new(false),
+            paused_gauge: Gauge::default(),
         });
         let mut task = JoinSet::new();
         task.spawn(follow_lists(state.clone()));
@@ -146,6 +149,7 @@ impl Subscriber {
 
     /// Delays each download by `PAUSED_INTERVAL_FACTOR` update intervals while `is_paused`.
     pub fn set_paused(&self, is_paused: bool) {
+        self.state.paused_gauge.set(is_paused.into());
         let sender = &self.state.is_paused;
         sender.send_if_modified(|value| std::mem::replace(value, is_paused) != is_paused);
     }
@@ -184,6 +188,11 @@ impl Subscriber {
 
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.state.store.register_metrics(registry);
+        registry.register(
+            "directory_paused",
+            "1 while the node downloads lists rarely, because it is dormant or has used its quota",
+            self.state.paused_gauge.clone(),
+        );
     }
 }
 

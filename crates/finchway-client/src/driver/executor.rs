@@ -60,6 +60,8 @@ pub struct Driver {
     events: broadcast::Sender<ClientEvent>,
     stream_count: AtomicU64,
     is_hosting: watch::Sender<bool>,
+    /// Each stream holds a weak reference, also one that a hidden session routes.
+    stream_references: Arc<()>,
 }
 
 struct Executor {
@@ -72,6 +74,7 @@ struct Executor {
     is_ready: bool,
     is_urgent: watch::Sender<bool>,
     is_hosting: watch::Receiver<bool>,
+    stream_references: Arc<()>,
     links: HashMap<Identity, (LinkReceiver, Task)>,
     /// Answered once the pool's effects have been executed.
     link_requests: Vec<(Identity, oneshot::Sender<LinkReceiver>)>,
@@ -103,8 +106,11 @@ impl Driver {
         ));
         let events = broadcast::Sender::new(MAX_PENDING_EVENTS);
         let is_hosting = watch::Sender::new(false);
+        let stream_references = Arc::new(());
+        services.record_dormancy(false);
         let executor = Executor {
             is_hosting: is_hosting.subscribe(),
+            stream_references: stream_references.clone(),
             services,
             identity_key: Arc::new(identity_key),
             data_directory,
@@ -127,6 +133,7 @@ impl Driver {
             events,
             stream_count: AtomicU64::new(0),
             is_hosting,
+            stream_references,
         }
     }
 
@@ -157,7 +164,8 @@ impl Driver {
         let _ = self
             .events
             .send(ClientEvent::StreamRequested { id, host, port });
-        let task = StreamTask::new(id, stream, commands, sender.clone(), self.events.clone());
+        let (events, reference) = (self.events.clone(), Arc::downgrade(&self.stream_references));
+        let task = StreamTask::new(id, stream, commands, sender.clone(), events, reference);
         (id, task)
     }
 
@@ -235,6 +243,9 @@ impl Executor {
             for message in batch.drain(..) {
                 self.handle_message(pool, message, now);
             }
+            if *self.is_hosting.borrow() || Arc::weak_count(&self.stream_references) > 0 {
+                pool.record_use(now);
+            }
             pool.handle_timeout(now);
             let uplink = self.services.data_path.get_uplink();
             pool.set_slow_uplink_rate(uplink.get_slow_rate(Instant::now()));
@@ -248,7 +259,7 @@ impl Executor {
                     let _ = reply.send(link.clone());
                 }
             }
-            let is_ready = pool.has_open_circuit();
+            let is_ready = pool.is_ready();
             if std::mem::replace(&mut self.is_ready, is_ready) != is_ready {
                 let _ = self.events.send(ClientEvent::ReadinessChanged { is_ready });
             }
@@ -303,6 +314,7 @@ impl Executor {
             Effect::SetCaches(_) if self.data_directory.is_none() => {}
             Effect::SetCaches(guards) => self.services.subscriber.prefer_caches(guards),
             Effect::RefreshDirectory => self.services.subscriber.request_refresh(),
+            Effect::SetDormant(is_dormant) => self.services.record_dormancy(is_dormant),
             Effect::Build(order) => self.start_build(order),
             Effect::CloseCircuit(id) => self.get_circuit(id).close(),
             Effect::ReleaseCircuit(id) => drop(self.circuits.remove(&id)),

@@ -1,5 +1,7 @@
 //! Connects one stream's handle to the pool.
 
+use std::sync::Weak;
+
 use finchway_protocol::reason::ResetReason;
 use finchway_transport::{Stream, StreamEvent};
 use tokio::{
@@ -23,6 +25,8 @@ pub struct StreamTask {
     /// The data path no longer uses the application's socket.
     is_released: bool,
     is_closed: bool,
+    /// Keeps the client from becoming dormant.
+    _reference: Weak<()>,
 }
 
 /// What the pool and the subscribers know of a stream. Dropping it ends the stream for both.
@@ -44,6 +48,7 @@ impl StreamTask {
         commands: UnboundedReceiver<StreamCommand>,
         sender: MessageSender,
         events: broadcast::Sender<ClientEvent>,
+        reference: Weak<()>,
     ) -> Self {
         Self {
             stream,
@@ -59,6 +64,7 @@ impl StreamTask {
             attach_count: 0,
             is_released: false,
             is_closed: false,
+            _reference: reference,
         }
     }
 

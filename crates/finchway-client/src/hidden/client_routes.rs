@@ -28,8 +28,8 @@ pub const SECRET_HOP_COUNT: usize = 2;
 
 /// A new name needs one for its store, one for its gateway and one for the standby.
 const SPARE_COUNT: usize = 4;
-/// How long the client keeps spares after it has used a name.
-const SPARE_PERIOD: Duration = Duration::from_mins(10);
+/// How long the client keeps spares after it has used a name. An unused client is then dormant.
+const SPARE_PERIOD: Duration = Duration::from_mins(5);
 /// The interval at which closed spares, and failed builds, are replaced.
 const SPARE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 

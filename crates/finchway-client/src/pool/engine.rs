@@ -8,7 +8,7 @@ use std::{
 use finchway_protocol::{hop::HopRole, identity::Identity};
 
 use super::{
-    builds, circuits,
+    builds, circuits, dormancy,
     event::{CircuitEvent, Effect, Event},
     links::GuardLinks,
     paths,
@@ -80,6 +80,8 @@ impl Pool {
                 self.handle_relay_change();
             }
             Event::Reload(settings) => {
+                // The readiness must reflect the new settings.
+                dormancy::record_use(state);
                 state.policy.set_settings(settings);
                 paths::retire_paths(state);
                 self.handle_relay_change();
@@ -110,6 +112,7 @@ impl Pool {
                 }
             }
             Event::OpenStream(id, key, destination) => {
+                dormancy::record_use(state);
                 streams::open_stream(state, id, key, destination)
             }
             Event::Stream {
@@ -158,6 +161,7 @@ impl Pool {
 
     /// Connects to `guard` for a circuit outside the pool, unless it has a link or an attempt.
     pub fn request_link(&mut self, guard: &Relay) {
+        dormancy::record_use(&mut self.state);
         let effect = self.links.request_link(&mut self.state, guard);
         self.state.effects.extend(effect);
     }
@@ -174,6 +178,17 @@ impl Pool {
         !self.state.streams.is_empty() && self.state.policy.get_online_since().is_none()
     }
 
+    /// Keeps the client awake for a use other than the pool's streams.
+    pub fn record_use(&mut self, now: Instant) {
+        self.advance_clock(now);
+        dormancy::record_use(&mut self.state);
+    }
+
+    /// A client becomes dormant only while it has an open circuit.
+    pub fn is_ready(&self) -> bool {
+        self.state.is_dormant() || self.has_open_circuit()
+    }
+
     pub fn has_open_circuit(&self) -> bool {
         self.state
             .groups
@@ -187,7 +202,7 @@ impl Pool {
         let blocking_error = self
             .spare_blocking_error
             .or_else(|| groups.find_map(|group| group.builds.get_blocking_error()));
-        blocking_error.filter(|_| !self.has_open_circuit())
+        blocking_error.filter(|_| !self.is_ready())
     }
 
     pub fn list_caches(&self) -> Vec<Identity> {
@@ -211,6 +226,10 @@ impl Pool {
             self.state.suspend_end_time = Some(now);
         }
         self.state.now = now;
+        // This includes the streams that only have a reset to deliver.
+        if !self.state.streams.is_empty() {
+            dormancy::record_use(&mut self.state);
+        }
     }
 
     fn update_guards(&mut self) {
@@ -250,6 +269,9 @@ impl Pool {
     }
 
     fn run_maintenance(&mut self, now: Instant) {
+        if self.has_open_circuit() && dormancy::try_enter_dormancy(&mut self.state) {
+            self.links.cancel_attempts(&mut self.state);
+        }
         let state = &mut self.state;
         state
             .timers

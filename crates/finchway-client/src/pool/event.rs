@@ -118,6 +118,8 @@ pub enum Effect {
     SaveGuards(GuardSample),
     SetCaches(Vec<Identity>),
     RefreshDirectory,
+    /// A dormant client downloads the directory rarely.
+    SetDormant(bool),
     Build(BuildOrder),
     /// Cancels the build, or closes the circuit once it has no stream.
     ReleaseCircuit(CircuitId),

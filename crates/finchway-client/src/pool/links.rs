@@ -62,7 +62,9 @@ impl GuardLinks {
                     .policy
                     .record_connect_failure(guard, ExtendFailure::Refused(reason), now);
             }
-            GuardEvent::Closed { is_failure: true } if self.active_guards.contains(&guard) => {
+            GuardEvent::Closed { is_failure: true }
+                if self.active_guards.contains(&guard) && !state.is_dormant() =>
+            {
                 let effect = self.connect_guard(state, record, LinkState::Reconnecting);
                 state.effects.push_back(effect);
             }
@@ -141,6 +143,18 @@ impl GuardLinks {
             };
             let effect = self.connect_guard(state, guard, link_state);
             state.effects.push_back(effect);
+        }
+    }
+
+    /// Ends the connection attempts. The links that exist close after their idle timeout.
+    pub fn cancel_attempts(&mut self, state: &mut State) {
+        for guard in Vec::from_iter(self.records.keys().copied()) {
+            if let Some(LinkState::Connecting | LinkState::Reconnecting | LinkState::Down) =
+                state.policy.get_link_state(&guard)
+            {
+                self.remove_link(state, guard);
+                state.effects.push_back(Effect::CancelConnect(guard));
+            }
         }
     }
 

@@ -198,6 +198,9 @@ fn select_spare_exit(
 }
 
 fn get_spare_target(state: &State) -> usize {
+    if state.is_dormant() {
+        return 0;
+    }
     let demand = state.paths.get_demand(state.now) * SPARE_SUPPLY_SECONDS;
     (MIN_SPARE_COUNT + demand as usize).min(MAX_SPARE_COUNT)
 }

@@ -5,6 +5,7 @@ use std::{collections::VecDeque, time::Instant};
 use super::{
     build_queue::BuildQueue,
     diagnostics::Diagnostics,
+    dormancy::Activity,
     event::{CircuitId, Effect, StreamId},
     group::{Group, GroupId, GroupKind, PathId},
     group_table::GroupTable,
@@ -25,6 +26,7 @@ pub struct State {
     pub now: Instant,
     /// When the machine last returned from a suspend.
     pub suspend_end_time: Option<Instant>,
+    pub activity: Activity,
     pub policy: Policy,
     pub streams: StreamTable,
     pub paths: PathTable,
@@ -53,6 +55,7 @@ impl State {
         Self {
             now,
             suspend_end_time: None,
+            activity: Activity::Awake { last_used_at: now },
             policy,
             streams: StreamTable::default(),
             paths: PathTable::new(now),
@@ -65,6 +68,10 @@ impl State {
             effects: VecDeque::new(),
             id_count: 0,
         }
+    }
+
+    pub fn is_dormant(&self) -> bool {
+        self.activity == Activity::Dormant
     }
 
     pub fn create_id(&mut self) -> u64 {

@@ -514,8 +514,10 @@ fn random_events_leave_no_stream_waiting_and_no_circuit_behind() {
             simulation.send_stream_event(index, StreamEvent::Closed(Ok(())));
         }
         simulation.streams.clear();
-        simulation.advance_time(610.0);
+        simulation.advance_time_awake(610);
         assert!((2..=4).contains(&simulation.circuits.len()), "seed {seed}");
+        simulation.advance_time(310.0);
+        assert!(simulation.circuits.is_empty(), "seed {seed}");
     }
 }
 

@@ -309,7 +309,7 @@ fn only_spares_remain_after_all_streams_have_closed() {
     assert_eq!(standbys.count(), 2);
     simulation.advance_time(40.0);
     assert_eq!(simulation.circuits.len(), 2 + 2 * 2);
-    simulation.advance_time(600.0);
+    simulation.advance_time_awake(600);
     let circuits = simulation.pool.list_circuits(simulation.now);
     assert!(
         circuits

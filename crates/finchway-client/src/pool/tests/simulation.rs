@@ -73,6 +73,7 @@ pub struct Simulation {
     pub dialed_guards: HashSet<Identity>,
     pub attached_far_ends: HashSet<Identity>,
     pub saved_sample: GuardSample,
+    pub is_dormant: bool,
     is_offline: bool,
     is_batching: bool,
     /// Whether each dialed guard is up, or `None` before the first result.
@@ -140,6 +141,7 @@ impl Simulation {
             dialed_guards: HashSet::new(),
             attached_far_ends: HashSet::new(),
             saved_sample: sample,
+            is_dormant: false,
             is_offline: false,
             is_batching: false,
             links: BTreeMap::new(),
@@ -273,6 +275,14 @@ impl Simulation {
         }
     }
 
+    /// Prevents the dormancy, as a published service does.
+    pub fn advance_time_awake(&mut self, seconds: u32) {
+        for _ in 0..seconds {
+            self.pool.record_use(self.now);
+            self.advance_time(1.0);
+        }
+    }
+
     pub fn send_event(&mut self, event: Event) {
         self.pool.handle_event(event, self.now);
         if !self.is_batching {
@@ -315,6 +325,7 @@ impl Simulation {
                 }
                 Effect::SaveGuards(sample) => self.saved_sample = sample,
                 Effect::SetCaches(_) | Effect::RefreshDirectory => {}
+                Effect::SetDormant(is_dormant) => self.is_dormant = is_dormant,
                 Effect::Build(order) => {
                     assert!(
                         self.links
