@@ -76,7 +76,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [home-routes](home-routes.md): Returning transfers to their routes after an outage.
 - [former-primaries](former-primaries.md): Freeing the slots of a circuit that its streams have left.
 - [address-changes](address-changes.md): Learning of a new address from netlink.
-- [dormant-clients](dormant-clients.md): A prototype of an unused client that closes its circuits.
+- [dormant-clients](dormant-clients.md): An unused client closes its circuits, and downloads the directory rarely.
 
 ## Protocol and hidden services
 
