@@ -43,7 +43,7 @@ unchanged floating-point registers could save 11% more, but a mistake there woul
 ## Statistics
 
 A sweep reports medians, because one run in ten can be several times the others, or infinite. The interval of a change is a percentile
-bootstrap. Runs are not paired by seed: the daemons draw their own random numbers, so equal seeds share only the load's schedule.
+bootstrap. Runs are not paired by seed: two builds that draw their random numbers in a different order share only the load's schedule.
 
 Added p99 used to pool all exchanges. Where paths differ, that describes only the longest: a large network read 8 ms, and 45 with each
 flow's idle median subtracted. That median rests on about twenty samples and adds noise of its own, so it is used only where paths can differ.
@@ -73,3 +73,30 @@ What had to change:
 
 A run takes as long as on 6.12 (24 to 33 s against 26 to 37 s, four scenarios). A later version can still reject a patch; the script then names it, and any older version that the archive has can be built by its number.
 The three builds now overlap. All guests have memory cgroups, which a daemon needs to see a container's limit.
+
+## A seed repeats a run
+
+CI's sweeps grew to 270 runs. Its last two executions each failed one of them: `link-identity:four`, which fails about once in 20 runs, and `stale-capacity:endpoint` with two workers.
+Neither could be repeated, since the daemons drew fresh random numbers. A rare failure could be studied only in the logs that it had left, and no local run showed what CI would find.
+
+| Option | Verdict |
+|---|---|
+| Repeat a failed run, or require a majority of seeds | Rejected: it hides exactly the rare bugs |
+| Require fewer checks | The same |
+| A seed option in the daemon | Rejected: a daemon with predictable keys is dangerous, and the kernel's own choices (ports, sequence numbers, hashes, netem) would stay random |
+| **Seed the guest kernel's generator** | Chosen. A guest has one core, no device and no real timer, so only randomness and its inputs can differ |
+
+Four things had to be fixed:
+
+- A patch derives the kernel generator's keys from the boot argument `random_seed`.
+- Secrets came from AWS-LC's generator, which also uses `RDRAND` and the CPU's timing. Identities decide the order of relays in lists and tables, so secrets now come from `getrandom`.
+  TLS still uses that generator. Its values reach only ciphertext and the link names of a history.
+- A failed system call costs 1 µs of guest time. So the depth of a path that is canonicalized, the length of `PATH` and the locale would all shift the timeline. The guest has fixed ones.
+- The guest's clock starts at a fixed date.
+
+Two sweeps of `fault-small` on 6.1 and 6.12, from different directories, with different environments and on different cores, wrote identical logs for every node.
+Their reports differed in one link name. We did not test which of the four changes are needed singly.
+
+A rare bug still fails some seed of some commit. But that commit fails every time, and the run can be traced. A trace that makes system calls changes the run, though.
+
+Linux 6.16 added `seccomp=on`, which replaces `ptrace`. Two runs on 7.3 took 15 s instead of 17 and 18. That helps one kernel of three, so it is not used.

@@ -97,15 +97,16 @@ pub fn run_sweep(mut arguments: SweepArguments) -> Result<ExitCode> {
     let copy_binary = |source: &Path, name: &str| {
         let path = binary_directory.path().join(name);
         fs::copy(source, &path).with_context(|| format!("cannot copy {}", source.display()))?;
-        anyhow::Ok(path)
+        anyhow::Ok(PathBuf::from(name))
     };
     for (index, variant) in arguments.variants.iter_mut().enumerate() {
         if let Some(binary) = &mut variant.binary {
             *binary = copy_binary(binary, &format!("finchway-{index}"))?;
         }
     }
+    copy_binary(&env::current_exe()?, executor::HARNESS_FILE_NAME)?;
     let executor = Executor {
-        harness: copy_binary(&env::current_exe()?, "finchway")?,
+        program_directory: binary_directory.path().to_owned(),
         variants: arguments.variants,
         cores_per_real_time_run: arguments.cores_per_run,
         timeout: arguments.timeout.as_duration(),

@@ -16,13 +16,15 @@ use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 
-use super::kernel::{Kernel, wrap_command};
+use super::kernel::{Directories, Kernel, wrap_command};
 use super::results::{RESULTS_FILE_NAME, RunKey, RunResult};
 use super::variant::Variant;
 use crate::records::node_history::HISTORY_FILE_NAME;
 use crate::scenario::Scenario;
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The program that executes `testnet run`.
+pub const HARNESS_FILE_NAME: &str = "finchway";
 const LOG_FILE_NAME: &str = "output.log";
 
 pub struct Run {
@@ -33,8 +35,8 @@ pub struct Run {
 }
 
 pub struct Executor {
-    /// The program that executes `testnet run`.
-    pub harness: PathBuf,
+    /// Contains the harness, and the variants' binaries, whose paths are relative to it.
+    pub program_directory: PathBuf,
     pub variants: Vec<Variant>,
     pub cores_per_real_time_run: Option<NonZeroUsize>,
     pub timeout: Duration,
@@ -106,24 +108,35 @@ impl Executor {
         let variant = &self.variants[run.variant_index];
         fs::create_dir_all(directory)?;
         let stem = run.key.scenario.split(':').next().unwrap_or_default();
-        let scenario_path = directory.join(format!("{stem}.toml"));
+        let scenario_file_name = format!("{stem}.toml");
         let scenario_text = toml::to_string(&*run.scenario)?;
-        fs::write(&scenario_path, scenario_text)?;
-        let mut command = Command::new(&self.harness);
+        fs::write(directory.join(&scenario_file_name), scenario_text)?;
+        let host_directories = Directories {
+            programs: &self.program_directory,
+            output: directory,
+        };
+        let directories = match run.kernel.path {
+            Some(_) => Directories::in_guest(),
+            None => host_directories,
+        };
+        let mut command = Command::new(directories.programs.join(HARNESS_FILE_NAME));
         command
             .args(["testnet", "run"])
-            .arg(scenario_path)
+            .arg(directories.output.join(scenario_file_name))
             .args(["--seed", &run.key.seed.to_string(), "--output-directory"])
-            .arg(directory)
+            .arg(directories.output)
             .args(&variant.options)
             .envs(variant.environment.iter().cloned());
         if let Some(binary) = &variant.binary {
-            command.arg("--binary").arg(binary);
+            command
+                .arg("--binary")
+                .arg(directories.programs.join(binary));
         }
         let log_path = directory.join(LOG_FILE_NAME);
         match &run.kernel.path {
             Some(kernel) => {
-                let (command, _files) = wrap_command(kernel, &command, directory)?;
+                let (command, _files) =
+                    wrap_command(kernel, &command, host_directories, run.key.seed)?;
                 self.run_process(&command, &directory.join("console.log"))?;
             }
             None => self.run_process(&command, &log_path)?,

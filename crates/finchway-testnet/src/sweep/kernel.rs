@@ -13,8 +13,33 @@ use anyhow::{Context, Error, Result, ensure};
 use tempfile::TempDir;
 
 /// The guest's memory is allocated only as it is used.
-const BOOT_ARGUMENTS: &str = "mem=4G time-travel=inf-cpu rootfstype=hostfs rw devtmpfs.mount=0 \
-                              quiet con=null con0=null,fd:1";
+/// Its clock starts on 1 January 2027, so that the date does not change a run.
+const BOOT_ARGUMENTS: &str = "mem=4G time-travel=inf-cpu time-travel-start=1798761600000000000 \
+                              rootfstype=hostfs rw devtmpfs.mount=0 quiet con=null con0=null,fd:1";
+
+/// A failed system call takes guest time, so a longer path or `PATH` would change a run.
+const FIXED_VARIABLES: [(&str, &str); 3] = [
+    ("PATH", "/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"),
+    ("LC_ALL", "C"),
+    ("TMPDIR", "/run"),
+];
+
+/// The directories of a run.
+#[derive(Clone, Copy)]
+pub struct Directories<'a> {
+    pub programs: &'a Path,
+    pub output: &'a Path,
+}
+
+impl Directories<'static> {
+    /// Where `guest-init.sh` mounts them.
+    pub fn in_guest() -> Self {
+        Self {
+            programs: Path::new("/run/programs"),
+            output: Path::new("/run/output"),
+        }
+    }
+}
 
 #[derive(Clone, Debug)]
 pub struct Kernel {
@@ -60,11 +85,13 @@ fn get_cache_directory() -> Result<PathBuf> {
 /// Returns the command that boots `kernel` to run `command`, and the files that it needs meanwhile.
 ///
 /// The guest has the host's files and environment, and no network device. What `command` writes in
-/// `output_directory` stays in the guest's memory until it exits.
+/// its output directory stays in the guest's memory until it exits. `seed` fixes every random number
+/// in the guest, and thereby the whole run.
 pub fn wrap_command(
     kernel: &Path,
     command: &Command,
-    output_directory: &Path,
+    host_directories: Directories,
+    seed: u64,
 ) -> Result<(Command, TempDir)> {
     // The kernel's command line cannot quote a path, and the script contains the environment.
     let directory = tempfile::Builder::new()
@@ -76,6 +103,7 @@ pub fn wrap_command(
         .get_envs()
         .filter_map(|(name, value)| Some((name.to_owned(), value?.to_owned())));
     let words = env::vars_os()
+        .chain(FIXED_VARIABLES.map(|(name, value)| (name.into(), value.into())))
         .chain(own_variables)
         .map(|(name, value)| [name, value].join(OsStr::new("=")))
         .chain([command.get_program().to_owned()])
@@ -84,9 +112,10 @@ pub fn wrap_command(
     let script_path = directory.path().join("init");
     write!(
         std::fs::File::create(&script_path)?,
-        "set -- {} {} {}\n{}",
+        "set -- {} {} {} {}\n{}",
         quote(env::current_dir()?.as_os_str())?,
-        quote(output_directory.as_os_str())?,
+        quote(host_directories.programs.as_os_str())?,
+        quote(host_directories.output.as_os_str())?,
         words.join(" "),
         include_str!("guest-init.sh")
     )?;
@@ -97,6 +126,8 @@ pub fn wrap_command(
         .arg(kernel)
         .args(BOOT_ARGUMENTS.split_whitespace())
         .arg(format!("uml_dir={}", directory.path().display()))
+        // The kernel takes 0 for no seed.
+        .arg(format!("random_seed={}", seed.saturating_add(1)))
         .args(["init=/bin/sh", "--"])
         .arg(script_path)
         .env("TMPDIR", "/dev/shm");
