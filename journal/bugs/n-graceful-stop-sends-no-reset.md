@@ -22,3 +22,11 @@ The far end now resets them with the first teardown, which also leaves time for 
 **Tests.** `an_exit_resets_its_servers_before_its_process_ends`, `exit_that_stops_gracefully_resets_its_streams_although_its_address_falls_silent`, its twin for endpoints, and `only_the_far_ends_own_report_of_a_stop_resets_a_stream`.
 
 **Cost.** A stop that hits its timeout takes 1 s longer. A client without any circuit at that moment still has only the evidence of a kill.
+
+## One stream of a hundred missed the report
+
+In 3 of 11 runs with 102 streams at an endpoint, one slow download got no reset and kept building resumes, although its client had the report from a hundred other circuits.
+Why its own circuits carried none was not traced. A client that is between circuits during that second is enough, so the repair covers any cause: one report resets all streams of that process.
+
+The report does not name the process, and a paused relay can delay it past a restart. So it covers only streams that had opened before its circuit was built, or more than 5 s earlier, after which the circuit would have been torn down.
+`report_of_a_stop_resets_the_far_ends_earlier_streams_on_other_circuits` checks both sides of that line.

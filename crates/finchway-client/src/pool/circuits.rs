@@ -1,5 +1,7 @@
 //! Handles the events of circuits, and moves a group's streams when its circuits change.
 
+use std::time::Duration;
+
 use finchway_protocol::{
     hop::HopRole,
     reason::{ExtendFailure, RefusalReason, TeardownReason},
@@ -10,14 +12,17 @@ use super::{
     build_queue::Priority,
     builds,
     circuit_set::Circuit,
-    event::{CircuitEvent, CircuitId, Effect},
+    event::{CircuitEvent, CircuitId, Effect, StreamId},
     fallback,
-    group::{GroupId, GroupKind},
+    group::{Group, GroupId, GroupKind},
     placement, shedding,
     state::{State, Timer},
     streams,
 };
 use crate::{policy::list_timeout_suspects, route::Route};
+
+/// A circuit that delays a report for longer is torn down first, as P2 promises.
+const MAX_REPORT_DELAY: Duration = Duration::from_secs(5);
 
 pub fn handle_event(state: &mut State, id: CircuitId, event: CircuitEvent) {
     let Some(group_id) = state.groups.find_owner(id) else {
@@ -131,17 +136,37 @@ pub fn handle_event(state: &mut State, id: CircuitId, event: CircuitEvent) {
             // Only the far end itself can seal a report with its position.
             let has_far_end_stopped = report.reason == TeardownReason::Stopped
                 && report.position.map(usize::from) == Some(route.get_hop_count() - 1);
-            let mut lost_ids = Vec::new();
-            if has_far_end_stopped {
-                lost_ids = fallback::list_attached_streams(state, path_id, id);
-                lost_ids.extend(state.groups[group_id].iter_streams());
-            }
+            let lost_ids = match has_far_end_stopped {
+                true => list_streams_of_stopped_far_end(state, group_id, id),
+                false => Vec::new(),
+            };
             remove_failed_circuit(state, group_id, id, route);
             for stream_id in lost_ids {
                 streams::handle_far_end_stop(state, stream_id);
             }
         }
     }
+}
+
+/// Lists the streams of the process that has reported its stop over the circuit `id`. The reports
+/// on the circuits of other groups may be lost, so their streams are included too.
+fn list_streams_of_stopped_far_end(
+    state: &State,
+    group_id: GroupId,
+    id: CircuitId,
+) -> Vec<StreamId> {
+    let group = &state.groups[group_id];
+    // A stream that has opened later may belong to the process that replaces the stopped one.
+    let circuit = group.circuits.iter().find(|circuit| circuit.id == id);
+    let running_time =
+        (state.now.checked_sub(MAX_REPORT_DELAY)).max(circuit.map(|circuit| circuit.built_at));
+    let earlier_ids = (state.groups.iter())
+        .filter(|other| other.far_end == group.far_end)
+        .flat_map(Group::iter_streams)
+        .filter(|id| running_time.is_some_and(|time| state.streams[*id].has_opened_before(time)));
+    let mut ids = fallback::list_attached_streams(state, group.path_id, id);
+    ids.extend(group.iter_streams().chain(earlier_ids));
+    ids
 }
 
 /// Replaces the circuits for which `is_obsolete` is true, before their streams leave them.

@@ -42,7 +42,8 @@ enum Progress {
     Request,
     /// Each open carries data of the application.
     EarlyData,
-    Opened,
+    /// The time of the far end's first confirmation.
+    Opened(Instant),
 }
 
 pub struct Stream {
@@ -118,7 +119,11 @@ impl Stream {
     }
 
     pub fn has_opened(&self) -> bool {
-        self.progress == Progress::Opened
+        matches!(self.progress, Progress::Opened(_))
+    }
+
+    pub fn has_opened_before(&self, time: Instant) -> bool {
+        matches!(self.progress, Progress::Opened(opened_at) if opened_at < time)
     }
 
     /// Returns whether a timeout could lose data, because the stream has opened or sent some.
@@ -139,8 +144,11 @@ impl Stream {
         self.progress = self.progress.max(Progress::EarlyData);
     }
 
-    pub fn record_opened(&mut self) {
-        (self.phase, self.progress) = (StreamPhase::Open, Progress::Opened);
+    pub fn record_opened(&mut self, now: Instant) {
+        self.phase = StreamPhase::Open;
+        if !self.has_opened() {
+            self.progress = Progress::Opened(now);
+        }
     }
 
     /// Returns the previous circuit. Only `StreamTable` calls this, which counts each circuit's streams.

@@ -117,7 +117,7 @@ fn handle_opened(state: &mut State, id: StreamId) {
     state.timers.set_deadline(Timer::Stream(id), None);
     let stream = &mut state.streams[id];
     let is_move = stream.has_opened();
-    stream.record_opened();
+    stream.record_opened(state.now);
     let target = stream.destination.get_exit_target();
     let rejections = std::mem::take(&mut stream.rejections);
     let Some(group_id) = stream.group_id else {

@@ -469,6 +469,24 @@ fn only_the_far_ends_own_report_of_a_stop_resets_a_stream() {
 }
 
 #[test]
+fn report_of_a_stop_resets_the_far_ends_earlier_streams_on_other_circuits() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let earlier_index = simulation.open_stream(0);
+    let reporter_index = simulation.open_stream(1);
+    simulation.advance_time(10.0);
+    // The exit may have restarted before this open, while a relay delayed the report.
+    let later_index = simulation.open_stream(2);
+    let circuit_id = simulation.streams[reporter_index].circuit_id.unwrap();
+    let (position, reason) = (Some(2), TeardownReason::Stopped);
+    simulation.close_circuit(circuit_id, Report { position, reason });
+    simulation.advance_time(1.0);
+    let results =
+        [earlier_index, reporter_index, later_index].map(|index| simulation.streams[index].result);
+    let reset = Some(Err(StreamError::ExitStopped));
+    assert_eq!(results, [reset, reset, None]);
+}
+
+#[test]
 fn stream_waits_15_minutes_if_only_one_middle_can_report_its_silent_exit() {
     let mut simulation = Simulation::start([2, 3, 1]);
     let index = simulation.open_stream(0);
