@@ -17,7 +17,7 @@ use crate::timeline::Clock;
 
 /// Opens one stream, and sends pipelined requests on it throughout `period`.
 ///
-/// The stream opens at once. If the workload has a `start`, it opens as part of the first exchange.
+/// The stream opens at once. If the workload has a `start`, it opens as part of the first exchange, if there is one.
 pub async fn run_interactive_flow(mut flow: Flow, period: Range<Duration>) -> Result<()> {
     let schedule = flow.schedule_exchanges(period.clone());
     let recorder = flow.recorder.clone();
@@ -25,6 +25,8 @@ pub async fn run_interactive_flow(mut flow: Flow, period: Range<Duration>) -> Re
     let first_exchange = recorder.workload.start.and(schedule.first().copied());
     if let Some(exchange) = first_exchange {
         clock.sleep_until(exchange.time).await;
+    } else if recorder.workload.start.is_some() {
+        return Ok(());
     }
     let mut stream = flow.connect(0).await?;
     let open_time = first_exchange.map_or(Duration::ZERO, |_| clock.now());
