@@ -77,6 +77,33 @@ pub fn estimate_median_change(baseline: &[f64], values: &[f64]) -> [f64; 3] {
     ]
 }
 
+/// Returns the probability that at least `excess_count` of `later_count` samples exceed the p99 of
+/// `earlier_count` others, if all are independent and have the same distribution.
+///
+/// All orders of the samples are then equally likely, so the result holds for any distribution.
+pub fn compute_exceedance_probability(
+    earlier_count: usize,
+    later_count: usize,
+    excess_count: usize,
+) -> f64 {
+    // Going down from the largest sample, `excess_count` later ones must come before the p99.
+    let max_earlier_count = earlier_count - (earlier_count * 99).div_ceil(100);
+    let total_count = (earlier_count + later_count) as f64;
+    // The probability that the last of them follows exactly `index` earlier samples, starting with 0.
+    let mut log_probability: f64 = (0..excess_count)
+        .map(|index| ((later_count - index) as f64 / (total_count - index as f64)).ln())
+        .sum();
+    let mut sum = log_probability.exp();
+    for index in 0..max_earlier_count {
+        let drawn_count = (excess_count + index) as f64;
+        let order_ratio = drawn_count / (index + 1) as f64;
+        let earlier_share = (earlier_count - index) as f64 / (total_count - drawn_count);
+        log_probability += (order_ratio * earlier_share).ln();
+        sum += log_probability.exp();
+    }
+    sum
+}
+
 /// Returns Jain's fairness index of `flow_count` flows. Flows without a share count as zero.
 pub fn compute_jain_index(shares: &[f64], flow_count: usize) -> f64 {
     let sum_of_squares: f64 = shares.iter().map(|share| share * share).sum();
@@ -113,6 +140,19 @@ mod tests {
             let [change, low, high] = estimate_median_change(&baseline, &values);
             assert_eq!((change, low > 0.0), (shift, is_significant));
             assert!(low < change && change < high);
+        }
+    }
+
+    #[test]
+    fn exceedance_probability_counts_the_orders_of_the_samples() {
+        // The p99 of 100 samples is their second largest, so a later one has 2 of 101 ranks above it.
+        for (counts, expected) in [
+            ([100, 1, 1], 2.0 / 101.0),
+            ([4, 3, 3], 1.0 / 35.0),
+            ([100, 2, 2], 3.0 / 5151.0),
+        ] {
+            let probability = compute_exceedance_probability(counts[0], counts[1], counts[2]);
+            assert!((probability / expected - 1.0).abs() < 1e-9, "{counts:?}");
         }
     }
 

@@ -8,7 +8,7 @@ use serde::Serialize;
 use super::latency::{get_completion_ms, select_exchanges};
 use crate::records::{GOODPUT_INTERVAL, Records, WorkloadRecords};
 use crate::scenario::{Scenario, Workload};
-use crate::statistics::Distribution;
+use crate::statistics::{Distribution, compute_exceedance_probability};
 use crate::timeline::Timeline;
 
 const RECOVERED_GOODPUT_SHARE: f64 = 0.9;
@@ -16,6 +16,9 @@ const RECOVERED_P99_MARGIN_MS: f64 = 10.0;
 /// Goodput is averaged over this time, which spans several of a rate controller's probes. A
 /// condition that holds for less than this at the end of a period does not count as recovered.
 const WINDOW: Duration = Duration::from_secs(5);
+/// Slow exchanges count only if an unchanged network would give as many with less than this
+/// probability. The p99 of a few hundred exchanges varies by far more than its margin.
+const SIGNIFICANCE_LEVEL: f64 = 0.001;
 
 /// The time from a change until a condition holds for the rest of its period.
 ///
@@ -26,7 +29,7 @@ pub struct RecoveryReport {
     pub recovery_seconds: f64,
     /// Goodput is at least 90% of the earlier one.
     pub goodput_recovery_seconds: f64,
-    /// The p99 of every workload is within 10 ms of its earlier one.
+    /// The p99 of every workload is within 10 ms of its earlier one, as far as its samples can show.
     pub p99_recovery_seconds: f64,
     /// Every new stream is admitted.
     pub admission_recovery_seconds: f64,
@@ -50,9 +53,8 @@ impl RecoveryReport {
             active_period.start < baseline.end && active_period.end >= period.end
         });
         let p99_recoveries = lasting_workloads.iter().filter_map(|(_, records)| {
-            let earlier_ms = measure_earlier_p99(records, &baseline)?;
-            let limit_ms = earlier_ms + RECOVERED_P99_MARGIN_MS;
-            Some(measure_latency_recovery(records, limit_ms, period))
+            let earlier_ms = measure_earlier_latency(records, &baseline);
+            (earlier_ms.sample_count > 0).then(|| measure_p99_recovery(records, earlier_ms, period))
         });
         let [goodput_seconds, p99_seconds, admission_seconds] = [
             measure_goodput_recovery(&lasting_workloads, &baseline, period),
@@ -89,12 +91,49 @@ fn find_baseline_period(scenario: &Scenario, timeline: &Timeline) -> Range<Durat
 }
 
 /// Omits the exchanges that were still in flight at the change, which it may have delayed.
-fn measure_earlier_p99(records: &WorkloadRecords, baseline: &Range<Duration>) -> Option<f64> {
-    let latencies: Distribution = select_exchanges(records, baseline)
+fn measure_earlier_latency(records: &WorkloadRecords, baseline: &Range<Duration>) -> Distribution {
+    // The start of the load delays exchanges, which would lower the bar.
+    let start = baseline.start + WINDOW.min((baseline.end - baseline.start) / 2);
+    select_exchanges(records, &(start..baseline.end))
         .filter(|exchange| (exchange.timing).is_some_and(|timing| timing.end_time <= baseline.end))
         .map(get_completion_ms)
-        .collect();
-    (latencies.sample_count > 0).then_some(latencies.p99)
+        .collect()
+}
+
+/// Returns the time after which no span of at least one `WINDOW` has significantly many exchanges
+/// above the earlier p99 and its margin. Up to 1% of the exchanges of `period` never count.
+fn measure_p99_recovery(
+    records: &WorkloadRecords,
+    earlier_ms: Distribution,
+    period: &Range<Duration>,
+) -> f64 {
+    let mut exchanges = Vec::from_iter(select_exchanges(records, period));
+    exchanges.sort_by_key(|exchange| exchange.scheduled_time);
+    let is_slow = |index: &usize| {
+        get_completion_ms(exchanges[*index]) > earlier_ms.p99 + RECOVERED_P99_MARGIN_MS
+    };
+    let slow_indices = Vec::from_iter((0..exchanges.len()).filter(is_slow));
+    let window_share = WINDOW.div_duration_f64(period.end - period.start).min(1.0);
+    let min_span_length = (exchanges.len() as f64 * window_share) as usize;
+    let has_significant_span = |slow_indices: &[usize]| {
+        let mut spans = slow_indices.iter().zip(1..).skip(exchanges.len() / 100);
+        spans.any(|(last_index, slow_count)| {
+            let span_length = min_span_length.max(last_index + 1 - slow_indices[0]);
+            compute_exceedance_probability(earlier_ms.sample_count, span_length, slow_count)
+                < SIGNIFICANCE_LEVEL
+        })
+    };
+    let Some(start) =
+        (0..slow_indices.len()).rfind(|&start| has_significant_span(&slow_indices[start..]))
+    else {
+        return 0.0;
+    };
+    // The slow exchanges that follow without a gap belong to the same episode.
+    let episode = (slow_indices[start]..exchanges.len()).take_while(is_slow);
+    let last_index = episode
+        .last()
+        .expect("the span starts with a slow exchange");
+    (exchanges[last_index].scheduled_time - period.start).as_secs_f64()
 }
 
 /// Scans backward from the end of `period` until over 1% of the exchanges exceed `limit_ms`.
@@ -186,6 +225,9 @@ fn measure_admission_recovery(
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::Xoshiro256PlusPlus;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
     use crate::records::{Exchange, ExchangeTiming};
 
@@ -246,6 +288,53 @@ mod tests {
             (create_records(20, 60, 60), [0.0, NEVER, NEVER, NEVER]),
         ] {
             assert_eq!(measure_recovery(&scenario, &records), expected);
+        }
+    }
+
+    /// Returns the p99 recovery of exchanges at `rate` per second, whose delays have an exponential
+    /// tail. They gain `added_ms` from the second change until `added_end` seconds.
+    fn measure_noisy_recovery(seed: u64, rate: u32, added_ms: f64, added_end: f64) -> f64 {
+        let rng = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut records = create_records(20, 20, 20);
+        let create_exchange = |index| {
+            let time = Duration::from_secs(1) * index / rate;
+            let is_slow = (20.0..added_end).contains(&time.as_secs_f64());
+            let latency_ms = 100.0 - 20.0 * rng.random_range(1e-9..1.0_f64).ln()
+                + if is_slow { added_ms } else { 0.0 };
+            let end_time = time + Duration::from_secs_f64(latency_ms / 1000.0);
+            Exchange {
+                flow_index: 0,
+                scheduled_time: time,
+                timing: Some(ExchangeTiming {
+                    start_time: time,
+                    first_byte_time: end_time,
+                    end_time,
+                }),
+            }
+        };
+        records.workloads.get_mut("chat").unwrap().exchanges =
+            (0..60 * rate).map(create_exchange).collect();
+        measure_recovery(&toml::from_str(SCENARIO).unwrap(), &records)[1]
+    }
+
+    #[test]
+    fn unchanged_latency_counts_as_recovered_with_few_or_many_exchanges() {
+        for rate in [1, 20, 200] {
+            let false_alarms =
+                (0..200).filter(|&seed| measure_noisy_recovery(seed, rate, 0.0, 0.0) > 10.0);
+            let count = false_alarms.count();
+            assert!(count <= 1, "{count} of 200 at {rate} exchanges a second");
+        }
+    }
+
+    #[test]
+    fn added_latency_is_timed_with_few_or_many_exchanges() {
+        for (rate, added_ms) in [(1, 170.0), (20, 100.0), (200, 80.0)] {
+            let misses = (0..100).filter(|&seed| {
+                !(10.0..20.0).contains(&measure_noisy_recovery(seed, rate, added_ms, 35.0))
+            });
+            let count = misses.count();
+            assert!(count <= 10, "{count} of 100 at {rate} exchanges a second");
         }
     }
 
