@@ -1,5 +1,7 @@
 //! `finchway testnet random`: draws a small scenario, to test on inputs that nobody tuned for.
 
+mod transient_fault;
+
 use std::io::{self, Write};
 use std::ops::Range;
 use std::time::Duration;
@@ -13,27 +15,30 @@ use crate::scenario::{
     Bounds, CongestionControl, NodeGroup, NodeKind, Phases, QueueKind, Role, SCENARIO_VERSION,
     Scenario, Workload, WorkloadKind,
 };
+pub use transient_fault::draw_fault_scenario;
 
 #[derive(Debug, clap::Args)]
 pub struct RandomArguments {
     /// The same seed gives the same scenario
     #[arg(long, value_name = "N")]
     seed: u64,
+    /// Draw a slower network with one transient fault, from which it must recover in 10 s
+    #[arg(long)]
+    transient_fault: bool,
 }
 
-pub fn print_random_scenario(RandomArguments { seed }: RandomArguments) -> Result<()> {
-    Ok(io::stdout().write_all(toml::to_string(&draw_scenario(seed))?.as_bytes())?)
+pub fn print_random_scenario(arguments: RandomArguments) -> Result<()> {
+    let scenario = match arguments.transient_fault {
+        true => draw_fault_scenario(arguments.seed),
+        false => draw_scenario(arguments.seed),
+    };
+    Ok(io::stdout().write_all(toml::to_string(&scenario)?.as_bytes())?)
 }
 
 /// Draws a lossless network on which interactive traffic needs under a third of any link, so that
 /// all promises apply.
 pub fn draw_scenario(seed: u64) -> Scenario {
     let rng = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
-    let create_host = |kind: NodeKind| NodeGroup {
-        name: kind.to_string(),
-        kind,
-        ..NodeGroup::default()
-    };
     let mut nodes = vec![create_host(NodeKind::Authority)];
     for suffix in ('a'..).take(rng.random_range(1..=3)) {
         nodes.push(NodeGroup {
@@ -62,11 +67,7 @@ pub fn draw_scenario(seed: u64) -> Scenario {
     Scenario {
         version: SCENARIO_VERSION,
         description: format!("Drawn by `finchway testnet random --seed {seed}`."),
-        congestion_control: if rng.random() {
-            CongestionControl::Cubic
-        } else {
-            CongestionControl::Bbr
-        },
+        congestion_control: draw_congestion_control(rng),
         phases: Phases {
             setup: from_milliseconds(3000),
             bare: TimeSpan::default(),
@@ -78,6 +79,21 @@ pub fn draw_scenario(seed: u64) -> Scenario {
         nodes,
         workloads: draw_workloads(rng),
         ..Scenario::default()
+    }
+}
+
+fn create_host(kind: NodeKind) -> NodeGroup {
+    NodeGroup {
+        name: kind.to_string(),
+        kind,
+        ..NodeGroup::default()
+    }
+}
+
+fn draw_congestion_control(rng: &mut impl Rng) -> CongestionControl {
+    match rng.random() {
+        true => CongestionControl::Cubic,
+        false => CongestionControl::Bbr,
     }
 }
 

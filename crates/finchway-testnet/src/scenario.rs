@@ -160,7 +160,7 @@ pub struct RegionDelay {
 }
 
 /// New link properties for the selected nodes. Absent values stay as they are.
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct Change {
     /// Offset from the start of the loaded phase.

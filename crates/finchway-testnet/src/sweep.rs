@@ -19,7 +19,7 @@ use std::{env, fs};
 use anyhow::{Context, Result, ensure};
 use finchway_config::{ConfigFile, TimeSpan, load_file};
 
-use crate::random::draw_scenario;
+use crate::random::{draw_fault_scenario, draw_scenario};
 use crate::run::{prepare_output_directory, remove_earlier_results};
 use crate::scenario::{Scenario, ScenarioSource};
 use executor::{Executor, Run};
@@ -29,14 +29,12 @@ use results::{RunKey, UNFINISHED_FILE_NAME, read_results};
 pub use summary::{SummarizeArguments, summarize_sweeps};
 use variant::Variant;
 
-/// The scenario name that stands for the network of `testnet random` with each run's seed.
-const RANDOM_SCENARIO_NAME: &str = "random";
 const MAX_SEED_COUNT: u64 = 100_000;
 
 #[derive(Debug, clap::Args)]
 pub struct SweepArguments {
-    /// Scenario files, each optionally followed by :CASE or :KEY=VALUE. The name `random` draws a
-    /// network from each seed
+    /// Scenario files, each optionally followed by :CASE or :KEY=VALUE. The names `random` and
+    /// `random-fault` draw a network from each seed, the latter with a transient fault
     #[arg(value_name = "SCENARIO", required_unless_present = "expectations")]
     scenarios: Vec<ScenarioSource>,
     /// A table of further scenarios, each with the checks that must pass or are expected to fail
@@ -172,9 +170,14 @@ impl SweepArguments {
 }
 
 fn load_scenario(source: &ScenarioSource, seed: u64) -> Result<Scenario> {
-    let file = if source.path == Path::new(RANDOM_SCENARIO_NAME) {
+    let drawn_scenario = match source.path.to_str() {
+        Some("random") => Some(draw_scenario(seed)),
+        Some("random-fault") => Some(draw_fault_scenario(seed)),
+        _ => None,
+    };
+    let file = if let Some(scenario) = drawn_scenario {
         let file = tempfile::NamedTempFile::with_prefix("random-")?;
-        fs::write(&file, toml::to_string(&draw_scenario(seed))?)?;
+        fs::write(&file, toml::to_string(&scenario)?)?;
         ConfigFile::read(file.path())?
     } else {
         ConfigFile::read(&source.path)?

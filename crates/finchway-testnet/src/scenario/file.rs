@@ -57,7 +57,7 @@ mod tests {
     use std::fs;
 
     use super::*;
-    use crate::random::draw_scenario;
+    use crate::random::{draw_fault_scenario, draw_scenario};
 
     fn load_text(text: &str) -> Result<Scenario, ConfigError> {
         let file = tempfile::NamedTempFile::new().unwrap();
@@ -111,11 +111,13 @@ mod tests {
     #[test]
     fn random_scenarios_are_valid_and_reproducible() {
         for seed in 0..50 {
-            let text = toml::to_string(&draw_scenario(seed)).unwrap();
-            assert_eq!(
-                toml::to_string(&load_text(&text).unwrap()),
-                toml::to_string(&draw_scenario(seed))
-            );
+            for draw in [draw_scenario, draw_fault_scenario] {
+                let text = toml::to_string(&draw(seed)).unwrap();
+                assert_eq!(
+                    toml::to_string(&load_text(&text).unwrap()),
+                    toml::to_string(&draw(seed))
+                );
+            }
         }
     }
 
