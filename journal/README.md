@@ -74,6 +74,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 
 - [retry-budget](retry-budget.md): Backing off repairs, so that a shared line recovers.
 - [home-routes](home-routes.md): Returning transfers to their routes after an outage.
+- [unused-circuits](unused-circuits.md): Counting spare and idle circuits as a tenth, and admitting their next stream.
 - [former-primaries](former-primaries.md): Freeing the slots of a circuit that its streams have left.
 - [address-changes](address-changes.md): Learning of a new address from netlink.
 - [dormant-clients](dormant-clients.md): An unused client closes its circuits, and downloads the directory rarely.

@@ -151,8 +151,10 @@ pub(crate) enum WorkerCommand {
     AssignClient(ChannelKey, ClientShare),
     /// At a guard, the client has activated the standby of this outbound channel.
     SendActivation(ChannelKey),
-    /// Passes a former primary's deactivation on to the next hop.
+    /// Passes a deactivation on to the next hop.
     SendDeactivation(ChannelKey),
+    /// Asks the next hop to admit a deactivated circuit for a new stream.
+    SendReadmission(ChannelKey),
     /// This many of the channel's queued bytes exceed the window of the other channel.
     Expedite(ChannelKey, usize),
     /// The circuit's other channel has closed.

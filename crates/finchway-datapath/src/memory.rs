@@ -58,8 +58,13 @@ pub trait Reservation: Send + Sync {
         Ok(())
     }
 
-    /// Counts a circuit as a standby, until [`Self::activate`].
+    /// Counts a circuit as a standby, until [`Self::activate`] or [`Self::readmit`].
     fn deactivate(&mut self) {}
+
+    /// Counts a deactivated circuit in full, if the node would admit a new circuit.
+    fn readmit(&mut self) -> Result<(), finchway_protocol::reason::RefusalReason> {
+        Ok(())
+    }
 
     /// Returns whether a circuit may open or resume streams at this node.
     fn allows_streams(&self) -> bool {

@@ -24,6 +24,8 @@ pub enum Extension {
     Deactivate = 4,
     /// Of a circuit: the control messages of [hidden services](crate::service), and descriptor streams.
     HiddenServices = 8,
+    /// Of a link: [`Frame::Readmit`](crate::frame::Frame::Readmit).
+    Readmit = 12,
 }
 
 /// Who negotiates an extension.
@@ -38,7 +40,7 @@ pub enum ExtensionScope {
 impl Extension {
     pub fn get_scope(self) -> ExtensionScope {
         match self {
-            Self::Surplus | Self::Demote | Self::Deactivate => ExtensionScope::Link,
+            Self::Surplus | Self::Demote | Self::Deactivate | Self::Readmit => ExtensionScope::Link,
             Self::MoveRequest | Self::HiddenServices => ExtensionScope::Circuit,
         }
     }

@@ -171,6 +171,13 @@ impl Admission {
             .map_err(|refusal| refusal.reason)
     }
 
+    /// Counts the deactivated circuit with `lease` as a whole one, if a new user has room.
+    pub fn readmit_circuit(&self, lease: &mut Lease, role: HopRole) -> Result<(), RefusalReason> {
+        let class = RequestClass::Readmission { role };
+        self.admit_request(class, lease.get_holder(), |_| lease.grow_to_unit())
+            .map_err(|refusal| refusal.reason)
+    }
+
     /// Admits a circuit to a full node for one of its streams.
     pub fn admit_resume_attempt(&self, peer: Holder) -> Option<CircuitLeases> {
         let create_leases = |ledger: &Ledger| CircuitLeases {

@@ -53,11 +53,15 @@ pub(crate) struct Channel {
     pub standby_state: Option<StandbyState>,
     /// While a deactivation is pending: the value of `carried_bytes` at its start.
     deactivation_offset: Option<usize>,
+    /// This node has extended the circuit toward a hidden service, or toward its gateway or store.
+    pub is_for_services: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum StandbyState {
     Unused,
+    /// At an end: the circuit was deactivated as a spare or idle one, so a new stream needs admission.
+    Idle,
     /// The client has found streams on the circuit in one maintenance period.
     Used,
     /// The circuit carries streams, and this relay has had no slot for it in `attempt_count` attempts.
@@ -119,6 +123,7 @@ impl Channel {
             carried_bytes: 0,
             standby_state: None,
             deactivation_offset: None,
+            is_for_services: false,
         }
     }
 
@@ -166,16 +171,33 @@ impl Channel {
         let Some(byte_count) = byte_count else {
             return false;
         };
-        (self.carried_bytes, self.standby_state) = (byte_count, Some(StandbyState::Unused));
+        let state = match self.get_multiplexer() {
+            Some(end) if !end.monitor.is_standby => StandbyState::Idle,
+            _ => StandbyState::Unused,
+        };
+        (self.carried_bytes, self.standby_state) = (byte_count, Some(state));
         if let Some(permit) = &mut self.permit {
             permit.deactivate();
         }
         true
     }
 
+    /// Returns whether the circuit ends here, and needs admission for its next new stream.
+    pub fn needs_readmission(&self) -> bool {
+        self.standby_state == Some(StandbyState::Idle)
+            && matches!(&self.role, Role::End(end) if !end.has_streams())
+    }
+
+    /// Counts the circuit in full, if the node has room for a new user.
+    pub fn readmit_permit(&mut self) -> Result<(), RefusalReason> {
+        (self.permit.as_mut()).map_or(Ok(()), |permit| permit.readmit())?;
+        self.standby_state = None;
+        Ok(())
+    }
+
     /// Returns the next hop's channel, if this is a guard's inbound one.
     ///
-    /// Only a guard passes `Activate` and `Deactivate` on. A frame that crossed the middle would let
+    /// Only a guard passes `Activate`, `Deactivate` and `Readmit` on. A frame that crossed the middle would let
     /// a guard mark the circuit for a colluding exit.
     pub fn get_channel_to_middle(&self) -> Option<Address> {
         let role = (self.onion.get_last_position())

@@ -94,6 +94,10 @@ impl Engine {
                 self.forwarder
                     .send_deactivation(key, &mut self.links, &mut self.context)
             }
+            WorkerCommand::SendReadmission(key) => {
+                self.forwarder
+                    .send_readmission(key, &mut self.links, &mut self.context)
+            }
             WorkerCommand::AssignClient(key, client) => {
                 if let Some(channel) = self.forwarder.get(key) {
                     self.context.scheduler.assign_client(channel.flow, client);

@@ -92,6 +92,10 @@ impl Engine {
             }
             Frame::Activate { .. } => self.forwarder.handle_activation(key, &mut self.context),
             Frame::Deactivate { .. } => self.forwarder.handle_deactivation(key),
+            Frame::Readmit { .. } => {
+                self.forwarder
+                    .handle_readmission(key, &mut self.links, &mut self.context)
+            }
             Frame::Demote { .. } => {
                 self.forwarder
                     .handle_demotion(key, &mut self.links, &mut self.context)

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use finchway_protocol::extension::Extension;
+
 use super::{
     application::{Application, Outcome},
     case::Case,
@@ -43,7 +45,15 @@ fn time_download(case: &mut Case) -> Duration {
 
 /// Returns the case, once it has checked the speed of a download beside the stalled uploads.
 fn stall_uploads(upload_count: usize) -> Case {
-    let mut case = create_case(EXIT, EXIT_MEMORY);
+    let mut case = Case::new(&mut Choices(&[]));
+    // The result depends on the phase of the evictions, which a deactivated circuit shifts. From 106
+    // uploads on, the download mostly takes 1.8 times as long, with or without that extension.
+    for node in [CLIENT, EXIT] {
+        let extensions = &mut case.network.nodes[node].settings.extensions;
+        *extensions = (extensions.iter().filter(|item| *item != Extension::Readmit)).collect();
+        case.network.restart_node(node);
+    }
+    (case.network.nodes[EXIT].shared).set_memory_limit(EXIT_MEMORY);
     time_download(&mut case);
     run_for(&mut case, Duration::from_secs(20));
     let expected_duration = time_download(&mut case);

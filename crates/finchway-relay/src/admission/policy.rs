@@ -47,6 +47,10 @@ pub enum RequestClass {
     Activation {
         role: HopRole,
     },
+    /// A spare or idle circuit in `role` gets a new stream, and counts as a whole circuit again.
+    Readmission {
+        role: HopRole,
+    },
     /// A circuit to a full far end, on which a stream can only resume. The streams have nowhere else
     /// to go, and other clients may have taken their lost circuit's slot, so not even `max_circuits` applies.
     ResumeAttempt,
@@ -162,6 +166,7 @@ pub fn decide_admission(
             let limit = compute_class_limit(capacity, usage, class);
             (usage.circuits).check_room(UNIT_WEIGHT - TENTH_WEIGHT, limit, limit.count)?;
         }
+        RequestClass::Readmission { role } => decide_readmission(capacity, usage, role)?,
         RequestClass::ResumeAttempt => {
             let max_count = usage.load.stream_count + SPARE_RESUME_ATTEMPTS;
             let limit = Limit::new(max_count, RefusalReason::MaxCircuits);
@@ -298,6 +303,24 @@ fn decide_circuit(
         return Err(RefusalReason::UplinkTest.into());
     }
     Ok(())
+}
+
+fn decide_readmission(capacity: &Capacity, usage: &Usage, role: HopRole) -> Result<(), Refusal> {
+    let capacity = &capacity.apply_saturation();
+    let usage = &Usage {
+        circuits: usage.circuits.remove_lease(TENTH_WEIGHT),
+        ..*usage
+    };
+    // A refusal costs the client its circuit, which a momentary cause does not justify.
+    if let Some(reason) = find_overload(capacity, usage).filter(|reason| !reason.is_momentary()) {
+        return Err(reason.into());
+    }
+    let class = RequestClass::Readmission { role };
+    if role.is_guard_or_middle() {
+        check_slot(capacity, usage, class)?;
+    }
+    let limit = compute_class_limit(capacity, usage, class);
+    Ok((usage.circuits).check_room(UNIT_WEIGHT, limit, limit.count)?)
 }
 
 fn decide_stream(capacity: &Capacity, usage: &Usage) -> Result<(), Refusal> {

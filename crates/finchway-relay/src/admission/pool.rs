@@ -122,6 +122,15 @@ impl PoolUsage {
         }
     }
 
+    /// Returns the counts without one of the requester's leases.
+    pub fn remove_lease(self, weight: usize) -> Self {
+        Self {
+            lease_count: self.lease_count - 1,
+            total_weight: self.total_weight - weight,
+            held_weight: self.held_weight.map(|held_weight| held_weight - weight),
+        }
+    }
+
     /// As [`Self::check_room`] for one unit, without a fixed maximum per holder.
     pub fn check_unit(self, limit: Limit) -> Result<(), RefusalReason> {
         self.check_room(UNIT_WEIGHT, limit, usize::MAX)

@@ -174,6 +174,14 @@ impl<H: Hop> Reservation for CircuitPermit<H> {
             .activate_standby(&mut self.lease, self.role)
     }
 
+    fn readmit(&mut self) -> Result<(), RefusalReason> {
+        if self.lease.is_whole() {
+            return Ok(());
+        }
+        let hop = self.hop.upgrade().ok_or(RefusalReason::ShuttingDown)?;
+        (hop.get_server().admission).readmit_circuit(&mut self.lease, self.role)
+    }
+
     fn deactivate(&mut self) {
         self.lease.shrink_to_tenth();
     }

@@ -15,7 +15,8 @@ use finchway_transport::{
 use tokio::{io::AsyncWriteExt, task::JoinSet, time::timeout};
 
 use crate::support::{
-    Network, extend_circuit, get_failure, open_raw_link, run_with_timeout, wait_until,
+    Network, extend_circuit, get_failure, open_raw_link, run_with_timeout,
+    start_network_without_readmission, wait_until,
 };
 
 /// Builds circuits of `hop_count` hops for one client until a relay refuses one.
@@ -148,7 +149,7 @@ async fn a_connection_past_the_limit_is_refused_with_a_reason() {
 
 #[tokio::test]
 async fn a_greedy_client_leaves_room_for_the_next() {
-    let mut network = Network::start().await;
+    let mut network = start_network_without_readmission().await;
     for relay in &mut network.relays {
         relay.reload_with(|settings| settings.max_circuits = Some(64));
     }
@@ -160,7 +161,7 @@ async fn a_greedy_client_leaves_room_for_the_next() {
 
 #[tokio::test]
 async fn a_detached_stream_keeps_the_slot_of_its_circuit() {
-    let mut network = Network::start().await;
+    let mut network = start_network_without_readmission().await;
     network.relays[2].reload_with(|settings| settings.max_circuits = Some(3));
     let (lost_circuit, mut stream) = network.open_echo_stream().await;
     let get_status = || network.relays[2].get_status();
@@ -178,7 +179,7 @@ async fn a_detached_stream_keeps_the_slot_of_its_circuit() {
 
 #[tokio::test]
 async fn a_full_exit_admits_circuits_only_for_resuming_its_streams() {
-    let mut network = Network::start().await;
+    let mut network = start_network_without_readmission().await;
     let (lost_circuit, mut stream) = network.open_echo_stream().await;
     let mut idle_circuits = Vec::new();
     for _ in 0..40 {
@@ -208,7 +209,7 @@ async fn a_full_exit_admits_circuits_only_for_resuming_its_streams() {
 
 #[tokio::test]
 async fn resumes_stay_within_max_circuits_at_a_relay_that_can_hold_no_stream() {
-    let mut network = Network::start().await;
+    let mut network = start_network_without_readmission().await;
     let relay = network.relays[2].get_record();
     network.relays[2].reload_with(|settings| {
         (settings.roles.exit, settings.roles.middle) = (false, true);
@@ -302,7 +303,7 @@ async fn build_standbys(network: &Network, count: usize) -> Vec<Circuit> {
 async fn an_idle_stream_on_a_standby_gets_the_slot_of_its_former_circuit() {
     let check_position = async |position: usize| {
         let mut network = Network::start().await;
-        let former_circuit = network.build_circuit(3).await;
+        let (former_circuit, _former_stream) = network.open_echo_stream().await;
         let standbys = build_standbys(&network, 1).await;
         network.relays[position].reload_with(|settings| settings.max_circuits = Some(1));
         let open = network
@@ -329,7 +330,7 @@ async fn an_idle_stream_on_a_standby_gets_the_slot_of_its_former_circuit() {
 #[tokio::test]
 async fn a_former_primary_frees_its_slot_and_takes_it_again_when_its_stream_returns() {
     let check_position = async |position: usize| {
-        let mut network = Network::start().await;
+        let mut network = start_network_without_readmission().await;
         let (first, mut stream) = network.open_echo_stream().await;
         stream.check_echo(100_000).await;
         let second = network.build_circuit(3).await;
@@ -347,6 +348,39 @@ async fn a_former_primary_frees_its_slot_and_takes_it_again_when_its_stream_retu
         stream.attach_to(&first).await.unwrap();
         stream.check_echo(byte_count).await;
         wait_until(is_full).await;
+    };
+    tokio::join!(check_position(0), check_position(1), check_position(2));
+}
+
+#[tokio::test]
+async fn a_spare_frees_its_slot_and_its_first_stream_is_admitted_like_a_new_user() {
+    let check_position = async |position: usize| {
+        let mut network = Network::start().await;
+        let spares = [
+            network.build_circuit(3).await,
+            network.build_circuit(3).await,
+        ];
+        network.relays[position].reload_with(|settings| settings.max_circuits = Some(1));
+        let is_full = || {
+            let status = network.relays[position].get_status();
+            status.admission.refusal_reason.is_some()
+        };
+        wait_until(|| !is_full()).await;
+        let open_stream = |spare| network.client.open_stream(spare, network.echo_address);
+        let mut stream = open_stream(&spares[0]).await.unwrap();
+        assert!(is_full());
+        if position == 2 {
+            let reason = open_stream(&spares[1]).await.err();
+            assert_eq!(reason, Some(ResetReason::Overloaded));
+        } else {
+            let report = tokio::select! {
+                report = run_with_timeout(spares[1].wait_closed()) => report,
+                Ok(_) = open_stream(&spares[1]) => panic!("position {position} has exceeded max_circuits"),
+            };
+            let expected = (Some(position as u8), TeardownReason::ActivationRefused);
+            assert_eq!((report.position, report.reason), expected);
+        }
+        stream.check_echo(100_000).await;
     };
     tokio::join!(check_position(0), check_position(1), check_position(2));
 }
@@ -412,7 +446,7 @@ async fn the_uplink_limits_the_streams_of_an_exit() {
 
 #[tokio::test]
 async fn status_names_the_reason_while_lost_circuits_keep_their_slots() {
-    let mut network = Network::start().await;
+    let mut network = start_network_without_readmission().await;
     network.relays[0].reload_with(|settings| settings.max_circuits = Some(1));
     let circuit = network.build_circuit(3).await;
     let get_status = |network: &Network| network.relays[0].get_status();

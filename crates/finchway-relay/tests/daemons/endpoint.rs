@@ -29,7 +29,8 @@ use tokio::{
 
 use crate::support::{
     LOOPBACK, Network, TestStream, check_move_to_standby, create_settings_without_extensions,
-    extend_circuit, get_failure, reserve_address, run_with_timeout, wait_until,
+    extend_circuit, get_failure, reserve_address, run_with_timeout,
+    start_network_without_readmission, wait_until,
 };
 
 struct Fixture {
@@ -54,7 +55,20 @@ impl Fixture {
     }
 
     async fn start_with(testing_network: bool, data_path: DataPathSettings) -> Self {
-        let (network, client_key) = (Network::start().await, IdentityKey::generate());
+        Self::start_in(Network::start().await, testing_network, data_path).await
+    }
+
+    async fn start_without_readmission() -> Self {
+        let network = start_network_without_readmission().await;
+        Self::start_in(network, true, Default::default()).await
+    }
+
+    async fn start_in(
+        network: Network,
+        testing_network: bool,
+        data_path: DataPathSettings,
+    ) -> Self {
+        let client_key = IdentityKey::generate();
         let data_directory =
             DataDirectory::open(network.directory.path().join("endpoint")).unwrap();
         let identity = data_directory
@@ -380,7 +394,7 @@ async fn a_stranger_leaves_circuits_for_authorized_clients() {
 
 #[tokio::test]
 async fn a_stream_resumes_through_a_full_exit_within_its_reserve() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_readmission().await;
     let lost_circuit = fixture
         .build_authenticated_circuit(&fixture.client_key)
         .await;
@@ -414,7 +428,7 @@ async fn a_stream_resumes_through_a_full_exit_within_its_reserve() {
 
 #[tokio::test]
 async fn a_standby_to_an_endpoint_activates_at_a_full_exit_without_streams() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_readmission().await;
     let (network, purpose) = (&fixture.network, CircuitPurpose::Standby);
     let _idle_circuits = [
         network.build_circuit(3).await,

@@ -6,7 +6,7 @@ mod raw_link;
 
 use std::time::Duration;
 
-use finchway_protocol::extension::ExtensionSet;
+use finchway_protocol::extension::{Extension, ExtensionSet};
 use finchway_transport::{Circuit, DataPathSettings};
 use tokio::time::{sleep, timeout};
 
@@ -41,6 +41,16 @@ pub fn create_settings_without_extensions() -> DataPathSettings {
         extensions: ExtensionSet::default(),
         ..Default::default()
     }
+}
+
+/// Starts a network whose circuits keep their slots without streams, so that a test can fill a relay with them.
+pub async fn start_network_without_readmission() -> Network {
+    let is_kept = |extension: &Extension| *extension != Extension::Readmit;
+    Network::start_with(|_| DataPathSettings {
+        extensions: ExtensionSet::all().iter().filter(is_kept).collect(),
+        ..Default::default()
+    })
+    .await
 }
 
 /// Pairs two circuits to one far end, and checks that a stream works on each in turn.

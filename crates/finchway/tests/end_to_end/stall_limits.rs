@@ -66,7 +66,7 @@ fn transfer_progresses_within_a_second_of_a_pause_while_the_middle_is_at_max_cir
         "the client has the primary, its standby and two spares",
         || testnet.fetch_client_status().circuits.len() == 4,
     );
-    // A standby takes no slot.
-    reload_config(testnet.get_node("middle0"), "max_circuits = 3", 0);
+    // Only the primary keeps its slot.
+    reload_config(testnet.get_node("middle0"), "max_circuits = 1", 0);
     assert_prompt_move(&testnet, &stream, 100_000);
 }

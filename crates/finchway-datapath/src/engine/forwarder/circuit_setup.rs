@@ -241,9 +241,14 @@ impl Forwarder {
         let Some((outbound, next)) = outbound else {
             return self.tear_down_circuit(key, TeardownReason::LinkClosed, links, context);
         };
+        // A client extends a spare from its exit to an endpoint.
+        let needs_readmission = (self.channels.get(key)).is_some_and(Channel::needs_readmission);
         let Some(channel) = self.start_forwarding(key, outbound, context) else {
             return self.tear_down_other_channel(outbound, TeardownReason::Neighbor, None, context);
         };
+        if needs_readmission && !self.readmit_circuit(key, links, context) {
+            return;
+        }
         context
             .history
             .record_event(|| Event::Joined { channel, next });
@@ -267,6 +272,13 @@ impl Forwarder {
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };
+        channel.is_for_services |= matches!(
+            message,
+            ControlMessage::Extend {
+                purpose: CircuitPurpose::Service | CircuitPurpose::Listener,
+                ..
+            }
+        );
         if let Some(multiplexer) = channel.get_multiplexer() {
             multiplexer.record_control_message(&message, context.now);
         }

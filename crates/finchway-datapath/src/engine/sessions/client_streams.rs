@@ -340,6 +340,9 @@ impl Sessions {
             multiplexer.monitor.prober.request_probe(context.now);
         }
         let id = multiplexer.allocate_stream_id();
+        if stream.epoch == 0 && forwarder[channel].needs_readmission() {
+            context.send_command(context.index, WorkerCommand::SendReadmission(channel));
+        }
         self.attach_stream(
             key,
             Attachment::new(channel, id, message, resume_point.received_offset),

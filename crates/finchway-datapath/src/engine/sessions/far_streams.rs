@@ -124,8 +124,10 @@ impl Sessions {
         let key = self
             .insert_stream(stream, forwarder, context)
             .expect("the stream has no socket to register");
+        let has_slot = forwarder.admit_new_stream(channel, context);
         let result = self.confirm_attachment(key, channel, open, forwarder, context);
-        if result.is_err()
+        if !has_slot
+            || result.is_err()
             || forwarder
                 .get_multiplexer(channel)
                 .is_some_and(|end| end.is_released())

@@ -115,6 +115,23 @@ fn each_class_gets_its_reserve() {
 }
 
 #[test]
+fn spares_leave_an_exit_room_for_over_twice_as_many_clients() {
+    let count_clients = |spare_weight| {
+        let mut node = Node::new();
+        node.capacity.uplink_rate = Some(1000 * UPLINK_RATE_PER_CIRCUIT);
+        let (class, mut client_count) = (create_circuit_class(Normal, HopRole::Exit), 0);
+        while node.find_refusal(class).is_none() {
+            let weights = [UNIT_WEIGHT, TENTH_WEIGHT, spare_weight, spare_weight];
+            let pool = &node.ledger.circuits;
+            (node.leases).extend(weights.map(|weight| pool.create_lease(None, weight)));
+            client_count += 1;
+        }
+        client_count
+    };
+    assert_eq!([UNIT_WEIGHT, TENTH_WEIGHT].map(count_clients), [334, 846]);
+}
+
+#[test]
 fn the_lowest_capacity_names_the_reason() {
     let mut node = Node::new();
     node.add_leases(|ledger| &ledger.descriptors, 7000);
