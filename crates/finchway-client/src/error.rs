@@ -55,7 +55,7 @@ pub enum StreamError {
     EgressFailed,
     #[error(
         "host not found: the name ends in .finch and is not listed in `endpoints`, or the request \
-         needs a SOCKS5 password that ends in +private"
+         needs a SOCKS5 password that ends in +private, or `finchway run --allow-name`"
     )]
     UnknownEndpoint,
     #[error(
@@ -77,7 +77,7 @@ pub enum StreamError {
     ServiceNotFound,
     #[error(
         "the hidden service is private, and this client has no key that it lists, or the request \
-         needs a SOCKS5 password that ends in +private"
+         needs a SOCKS5 password that ends in +private, or `finchway run --allow-name`"
     )]
     ServiceNotAuthorized,
     #[error("the hidden service is not running, or cannot reach its gateways")]

@@ -1,8 +1,10 @@
 //! The proxy for applications: SOCKS4, SOCKS4a, SOCKS5, HTTP CONNECT and plain HTTP on one port.
+//! Also the socket on which `finchway run` hands connections over.
 //!
 //! It reads each request, and then uses only the public API of `finchway-client`.
 
 mod descriptors;
+mod handover;
 mod http;
 mod lookup;
 mod outcomes;
@@ -16,6 +18,7 @@ mod socks5;
 mod tasks;
 
 pub use self::{
+    handover::{Handover, HandoverAddress, HandoverConnection, HandoverServer},
     outcomes::{OUTCOME_COMMAND, UNKNOWN_STREAM_REPLY},
     proxy::Proxy,
     request::{CONNECT_USERNAME, PRIVATE_PASSWORD_SUFFIX, read_request},

@@ -3,21 +3,25 @@
 use std::{
     io,
     net::SocketAddr,
+    os::fd::OwnedFd,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
 use rustix::process::{Resource, getrlimit};
 use socket2::SockRef;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::{
+    io::unix::AsyncFd,
+    net::{TcpListener, TcpStream},
+};
 
 use crate::tcp_socket::create_socket;
 
 /// Holds a burst of reconnections. The kernel caps it at `net.core.somaxconn`.
-const BACKLOG: u32 = 4096;
+pub const BACKLOG: u32 = 4096;
 
 /// Without descriptors, `accept` fails at once for as long as a connection is waiting.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(250);
+pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// For listeners, event loops, files, the directory and the metrics and status servers.
 const RESERVED_DESCRIPTORS: usize = 48;
@@ -66,4 +70,11 @@ pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr
             }
         }
     }
+}
+
+/// Lets the current runtime wait for a non-blocking `descriptor` of a kind that Tokio has no type for.
+#[allow(unsafe_code)]
+pub fn register_descriptor(descriptor: impl Into<OwnedFd>) -> io::Result<AsyncFd<OwnedFd>> {
+    // SAFETY: An `OwnedFd` keeps its descriptor open and unchanged until the `AsyncFd` drops it.
+    Ok(unsafe { AsyncFd::register(descriptor.into()) }?)
 }

@@ -15,11 +15,7 @@ use rustix::{
     net::{self, AddressFamily, SocketFlags, SocketType, netlink::SocketAddrNetlink},
 };
 use socket2::{Domain, Socket, Type};
-use tokio::{
-    io::{Interest, unix::AsyncFd},
-    sync::watch,
-    time::sleep,
-};
+use tokio::{io::Interest, sync::watch, time::sleep};
 
 /// One change of network is several messages. This merges them, and limits the rate of route lookups.
 const DEBOUNCE_DELAY: Duration = Duration::from_millis(20);
@@ -131,10 +127,7 @@ async fn forward_changes(
     socket: io::Result<OwnedFd>,
     sender: &watch::Sender<()>,
 ) -> io::Result<()> {
-    let socket = socket?;
-    #[allow(unsafe_code)]
-    // SAFETY: An `OwnedFd` keeps its descriptor open and unchanged until the `AsyncFd` drops it.
-    let socket = unsafe { AsyncFd::register(socket) }?;
+    let socket = crate::listener::register_descriptor(socket?)?;
     loop {
         // An overflow of the socket's queue is reported once, as the error `ENOBUFS`.
         let mut readiness = socket.ready(Interest::READABLE | Interest::ERROR).await?;

@@ -21,6 +21,7 @@ use crate::{
     connect::{ConnectArguments, run_connect},
     daemon::{Client, run_daemon},
     network::{format_network_file, sign_network_file},
+    run::{RunArguments, run_program},
     serve::{ServeArguments, ServiceKeyArguments, run_serve, run_service_key},
     status::{DaemonSelector, format_relays, format_status, request_reload, run_top},
     testnet::{DemoArguments, TestnetArguments, run_demo, run_testnet},
@@ -86,6 +87,12 @@ pub enum Command {
     /// The stream has a circuit of its own. The end of standard input closes only the sending
     /// direction. The exit status is 0 once both directions have ended, and 1 after a reset.
     Connect(ConnectArguments),
+    /// Run a program whose only network is a running client
+    ///
+    /// The program needs no proxy settings, and this command no root. Its TCP connections and name
+    /// lookups go through Finchway, on circuits of their own, and everything else fails. The exit
+    /// status is the program's, or 128 plus the number of the signal that ended it.
+    Run(RunArguments),
     /// Publish a hidden service through a running client
     ///
     /// Prints the hostname, LABEL.finch, once the service is reachable, and serves until it is
@@ -170,6 +177,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
             print_result(&format_effective_config(kind, &file)?)?
         }
         Command::Connect(arguments) => run_connect(&arguments)?,
+        Command::Run(arguments) => return run_program(arguments),
         Command::Serve(arguments) => run_serve(arguments)?,
         Command::ServiceKey(arguments) => run_service_key(arguments)?,
         Command::Status { daemon, json } => {

@@ -8,6 +8,7 @@ mod huge_pages;
 mod logging;
 mod network;
 mod process;
+mod run;
 mod serve;
 mod status;
 #[cfg_attr(not(feature = "testnet"), path = "testnet_launcher.rs")]
@@ -27,14 +28,17 @@ const BAD_CONFIGURATION_STATUS: u8 = 2;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-// No thread starts here: `demo` and `testnet run` enter a user namespace, which requires a
+// No thread starts here: `run`, `demo` and `testnet run` enter a user namespace, which requires a
 // single-threaded process.
 fn main() -> ExitCode {
     huge_pages::initialize_allocator();
     finchway_transport::allocator::set_release_function(|| mimalloc::collect(false));
     let arguments = cli::Arguments::parse();
     logging::initialize_logging(arguments.log_level);
-    process::raise_descriptor_limit();
+    // The program of `run` would inherit the limit, and may call `select`.
+    if !matches!(arguments.command, cli::Command::Run(_)) {
+        process::raise_descriptor_limit();
+    }
     let exit_code = cli::run_command(arguments.command).unwrap_or_else(report_error);
     logging::flush_log();
     exit_code

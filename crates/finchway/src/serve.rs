@@ -3,12 +3,11 @@
 use std::{
     collections::BTreeMap,
     io::{BufRead, BufReader},
-    path::PathBuf,
 };
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::{ArgGroup, Args, error::ErrorKind};
-use finchway_config::{Address, NodeKind};
+use finchway_config::Address;
 use finchway_directory::hidden::{
     ClientPublicKey, KeyAssignment, KeyName, ServiceName, load_or_create_client_key,
 };
@@ -18,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     cli::print_result,
     config::{ServiceEntry, ServicePort},
-    status::{DaemonSelector, Request, fetch_response, open_session},
+    status::{ClientSelector, Request, fetch_response, open_session},
 };
 
 #[derive(Debug, Args)]
@@ -59,19 +58,6 @@ pub struct ServiceKeyArguments {
     /// Open that service to all programs, including those that a web page can direct
     #[arg(long, requires = "use_for")]
     allow_any_program: bool,
-}
-
-#[derive(Debug, Args)]
-struct ClientSelector {
-    /// The client's configuration file [default: /etc/finchway/client.toml]
-    #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
-}
-
-impl ClientSelector {
-    fn find_data_directory(self) -> Result<PathBuf> {
-        DaemonSelector::for_kind(NodeKind::Client, self.config).find_data_directory()
-    }
 }
 
 /// A line with which the client answers [`Request::Serve`].

@@ -24,7 +24,7 @@ use self::interval::Interval;
 pub use self::{
     metrics::DaemonMetrics,
     relays::format_relays,
-    selector::DaemonSelector,
+    selector::{ClientSelector, DaemonSelector},
     server::{DescriptorReserve, Response, StatusServer},
     socket::{
         ConfigFileId, ReloadRejection, Request, fetch_report, fetch_response, open_session,

@@ -13,7 +13,8 @@ pub struct SocketHandover {
     pub socket: TcpStream,
     /// Stream bytes that have already been read from `socket`.
     pub early_data: Vec<u8>,
-    /// Written to `socket` when the stream opens, before any stream byte.
+    /// Written to `socket` when the stream opens, before any stream byte. If it is empty, the application
+    /// already takes the stream for open, so what it has written is delivered even if it leaves.
     pub success_reply: Vec<u8>,
 }
 
@@ -44,7 +45,13 @@ impl ClientCore {
         let result = target.map_err(StreamFailure::from).and_then(|target| {
             self.start_stream(target, options, |data_path, target| {
                 let socket = socket.take().expect("the closure runs once");
-                data_path.create_stream(socket, target, handover.early_data, handover.success_reply)
+                let (early_data, reply) = (handover.early_data, handover.success_reply);
+                let needs_reply = !reply.is_empty();
+                let mut stream = data_path.create_stream(socket, target, early_data, reply)?;
+                if !needs_reply {
+                    stream.reply_early();
+                }
+                Ok(stream)
             })
         });
         SocketStream {
@@ -57,6 +64,16 @@ impl ClientCore {
 }
 
 impl SocketStream {
+    /// Returns once the destination has accepted the connection, or the stream has failed. Cancel-safe.
+    pub async fn wait_until_open(&mut self) -> Result<(), StreamFailure> {
+        if let Some(task) = &mut self.task
+            && task.wait_until_open().await.is_ok()
+        {
+            return Ok(());
+        }
+        self.wait_for_result().await
+    }
+
     /// Returns once both directions are complete, or the stream has failed. The socket's send buffer
     /// may still hold data. Cancel-safe.
     pub async fn wait_for_result(&mut self) -> Result<(), StreamFailure> {

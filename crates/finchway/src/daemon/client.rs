@@ -5,7 +5,7 @@ use std::{net::SocketAddr, sync::Arc};
 use anyhow::{Context, Result};
 use finchway_client::{ClientCore, ClientError};
 use finchway_directory::DirectoryHandle;
-use finchway_proxy::Proxy;
+use finchway_proxy::{HandoverAddress, HandoverServer, Proxy};
 use finchway_storage::DataDirectory;
 use finchway_transport::listener::bind_listener;
 use prometheus_client::registry::Registry;
@@ -21,6 +21,8 @@ pub struct Client {
     proxy: Proxy,
     /// Absent in a client without a data directory.
     services: Option<Arc<HiddenServices>>,
+    /// Absent in such a client too.
+    handover_server: Option<HandoverServer>,
 }
 
 impl Client {
@@ -37,6 +39,7 @@ impl Client {
             core,
             proxy,
             services: None,
+            handover_server: None,
         })
     }
 }
@@ -51,6 +54,11 @@ impl Daemon for Client {
     ) -> Result<Self> {
         let start_core = || ClientCore::start(&settings.core, data_directory.clone());
         let mut client = Self::start_on(settings.socks_listen, start_core)?;
+        // Any local user can take the address, which must not stop the proxy.
+        client.handover_server = HandoverAddress::for_data_directory(data_directory.get_path())
+            .and_then(|address| HandoverServer::start(client.core.clone(), &address))
+            .inspect_err(|error| tracing::warn!("cannot listen for `finchway run`: {error}"))
+            .ok();
         let services =
             HiddenServices::start(client.core.clone(), data_directory, &settings.services);
         client.services = Some(services?);

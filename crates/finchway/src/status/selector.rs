@@ -24,8 +24,21 @@ pub struct DaemonSelector {
     config: Option<PathBuf>,
 }
 
+#[derive(Debug, Args)]
+pub struct ClientSelector {
+    /// The client's configuration file [default: /etc/finchway/client.toml]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+impl ClientSelector {
+    pub fn find_data_directory(self) -> Result<PathBuf> {
+        DaemonSelector::for_kind(NodeKind::Client, self.config).find_data_directory()
+    }
+}
+
 impl DaemonSelector {
-    pub fn for_kind(kind: NodeKind, config: Option<PathBuf>) -> Self {
+    fn for_kind(kind: NodeKind, config: Option<PathBuf>) -> Self {
         let kind = Some(kind);
         Self { kind, config }
     }

@@ -18,9 +18,9 @@ use socket2::SockRef;
 use crate::support::*;
 
 /// An interface whose packets go nowhere.
-const CREATE_LINK: &str = "ip link add veth0 type veth peer name veth1; ip link set veth0 up arp off; ip link set veth1 up";
+pub const CREATE_LINK: &str = "ip link add veth0 type veth peer name veth1; ip link set veth0 up arp off; ip link set veth1 up";
 
-fn restart_with_hosts(exit: &ManifestEntry, hosts_path: &Path) -> BackgroundProcess {
+pub fn restart_with_hosts(exit: &ManifestEntry, hosts_path: &Path) -> BackgroundProcess {
     let script = format!(
         "mount --bind {} /etc/hosts; exec \"$@\"",
         hosts_path.display()
@@ -32,7 +32,7 @@ fn restart_with_hosts(exit: &ManifestEntry, hosts_path: &Path) -> BackgroundProc
     )
 }
 
-fn wait_for_policy(proxy_address: &str) {
+pub fn wait_for_policy(proxy_address: &str) {
     let port = start_echo_server_on("192.0.2.1").port().to_string();
     wait_until("the client's directory has the new exit policy", || {
         let mut command = create_command(FINCHWAY);

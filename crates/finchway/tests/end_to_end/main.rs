@@ -24,6 +24,7 @@ mod private_endpoints;
 mod proxies;
 mod real_transfers;
 mod recipes;
+mod run;
 mod server_windows;
 mod service_commands;
 mod signals;

@@ -27,7 +27,7 @@ fn start_page_server(body: &'static str) -> (SocketAddr, Arc<AtomicUsize>) {
 }
 
 /// Returns the endpoint's entry for `endpoints`, which ends with `extra_keys`.
-fn format_entry(endpoint: &ManifestEntry, extra_keys: &str) -> String {
+pub fn format_entry(endpoint: &ManifestEntry, extra_keys: &str) -> String {
     let (hostname, identity) = (endpoint.hostname.as_ref().unwrap(), endpoint.identity);
     let address = endpoint.address.unwrap();
     format!(

@@ -15,7 +15,7 @@ fn read_recipe(heading: &str) -> &'static str {
 #[test]
 fn ssh_recipe_covers_each_spelling_of_a_host_and_needs_no_local_lookup() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    let recipe = read_recipe("ssh, scp and rsync");
+    let recipe = read_recipe("ssh through the proxy");
     // Debian's `/etc/ssh/ssh_config` has this default.
     fs::write(
         &file,
@@ -47,7 +47,9 @@ fn ssh_advice_disables_the_gssapi_key_exchange_of_later_settings() {
     let recipes = include_str!("../../../../docs/recipes.md");
     let (_, advice) = recipes.split_once("enable `GSSAPIKeyExchange`").unwrap();
     let line = advice.split('`').nth(1).unwrap();
-    let (first_line, rest) = read_recipe("ssh, scp and rsync").split_once('\n').unwrap();
+    let (first_line, rest) = read_recipe("ssh through the proxy")
+        .split_once('\n')
+        .unwrap();
     let file = tempfile::NamedTempFile::new().unwrap();
     // Only some builds of ssh know the option.
     let config = format!(
@@ -65,7 +67,7 @@ fn ssh_advice_disables_the_gssapi_key_exchange_of_later_settings() {
 fn ssh_recipe_stops_mosh_before_it_sends_a_datagram() {
     let server = SshServer::start();
     let testnet = Testnet::start_with_endpoint(server.address);
-    let recipe = read_recipe("ssh, scp and rsync")
+    let recipe = read_recipe("ssh through the proxy")
         .replace("127.0.0.1:9050", &testnet.get_proxy_address().to_string())
         .replace("finchway connect", &format!("'{FINCHWAY}' connect"));
     let config_path = server.write_client_config(testnet.get_proxy_address());
@@ -122,7 +124,10 @@ fn chromium_recipe_lets_no_page_send_multicast_dns() {
              nft 'add table inet test; add chain inet test output { type filter hook output priority 0; }
                   add rule inet test output meta l4proto udp counter'",
         );
-        let (path, recipe) = (directory.path().display(), read_recipe("Chromium"));
+        let (path, recipe) = (
+            directory.path().display(),
+            read_recipe("Chromium through the proxy"),
+        );
         // A busy host may need a longer timeout to run the script.
         let has_run = [3000, 10_000, 30_000].iter().any(|timeout_ms| {
             let document = run_script(&format!(

@@ -135,6 +135,18 @@ fn ssh_reaches_a_private_service_only_with_its_key_and_after_a_restart() {
     let _visitor = restart_client(visitor);
     assert_eq!(ssh.read_text(), "42\n");
 
+    let run_ssh = |options: &[&str]| {
+        let mut command = crate::run::create_run_command(visitor, options);
+        command.args(["ssh", "-o", "ProxyCommand=none"]);
+        command.args(ssh.get_args().skip(2));
+        command
+    };
+    assert_contains(&run_ssh(&[]).read_error(255), "--allow-name");
+    assert_eq!(
+        run_ssh(&["--allow-name", &session.hostname]).read_text(),
+        "42\n"
+    );
+
     // A web page can cause a request without credentials.
     let destination = format!("{}:{}", session.hostname, server.address.port());
     let mut request = testnet.connect_to_proxy();

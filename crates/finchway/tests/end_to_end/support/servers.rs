@@ -150,10 +150,11 @@ impl SshServer {
     /// Writes an `ssh_config` that reaches this server through `finchway connect`.
     pub fn write_client_config(&self, proxy_address: SocketAddr) -> PathBuf {
         let (directory, port) = (self.get_directory().display(), self.address.port());
+        let user = create_command("id").arg("-un").read_text();
         let config = format!(
             "ProxyCommand '{FINCHWAY}' connect --socks {proxy_address} %h %p\nPort {port}\n\
              IdentityFile {directory}/key\nUserKnownHostsFile {directory}/known_hosts\n\
-             StrictHostKeyChecking accept-new\nBatchMode yes\n"
+             StrictHostKeyChecking accept-new\nBatchMode yes\nUser {user}"
         );
         let path = self.get_directory().join("ssh_config");
         fs::write(&path, config).unwrap();

@@ -1,0 +1,175 @@
+//! The client's end: turns each connection that `finchway run` hands over into a stream.
+
+use std::{error::Error, io, os::fd::OwnedFd, sync::Arc};
+
+use finchway_client::{
+    ClientCore, IsolationToken, SocketHandover, StreamError, StreamFailure, StreamOptions,
+};
+use finchway_transport::listener::{ACCEPT_RETRY_DELAY, BACKLOG, register_descriptor};
+use socket2::{SockRef, Socket};
+use tokio::{
+    io::{Interest, unix::AsyncFd},
+    net::TcpStream,
+    sync::mpsc,
+    time::sleep,
+};
+use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
+
+use super::{Handover, HandoverAddress, HandoverConnection, create_socket};
+use crate::{descriptors::acquire_descriptor, tasks::TaskGroup};
+
+/// Further failures are not reported while `finchway run` reads none.
+const MAX_QUEUED_FAILURES: usize = 64;
+
+/// Serves `finchway run`. Dropping it resets its streams.
+pub struct HandoverServer(TaskGroup);
+
+/// What the streams of one `finchway run` share.
+struct Session {
+    client: ClientCore,
+    isolation: IsolationToken,
+    failures: mpsc::Sender<String>,
+}
+
+impl HandoverServer {
+    pub fn start(client: ClientCore, address: &HandoverAddress) -> io::Result<Self> {
+        let listener = create_socket()?;
+        listener.bind(&address.0)?;
+        listener.listen(BACKLOG as i32)?;
+        let tasks = TaskGroup::default();
+        tasks.spawn_task(accept_sessions(
+            register_descriptor(listener)?,
+            client,
+            tasks.clone(),
+        ));
+        Ok(Self(tasks))
+    }
+}
+
+impl Drop for HandoverServer {
+    fn drop(&mut self) {
+        self.0.cancel_tasks();
+    }
+}
+
+async fn accept_sessions(listener: AsyncFd<OwnedFd>, client: ClientCore, tasks: TaskGroup) {
+    loop {
+        let accept = |listener: &OwnedFd| SockRef::from(listener).accept();
+        let result = listener.async_io(Interest::READABLE, accept).await;
+        let result = result.and_then(|(socket, _)| {
+            socket.set_nonblocking(true)?;
+            register_descriptor(socket).map(HandoverConnection)
+        });
+        match result {
+            Ok(connection) => {
+                let Ok(permit) = acquire_descriptor() else {
+                    continue;
+                };
+                let session = serve_session(connection, client.clone(), tasks.clone());
+                tasks.spawn_task(async move {
+                    session.await;
+                    drop(permit);
+                });
+            }
+            Err(error) => {
+                tracing::warn!("cannot accept a connection of `finchway run`: {error}");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+/// Returns after the last handover, once each stream has opened or failed. Open streams continue.
+async fn serve_session(connection: HandoverConnection, client: ClientCore, tasks: TaskGroup) {
+    let (failures, mut queued_failures) = mpsc::channel(MAX_QUEUED_FAILURES);
+    let session = Arc::new(Session {
+        client,
+        isolation: IsolationToken::generate(),
+        failures,
+    });
+    let receive_handovers = async {
+        let pending_opens = TaskTracker::new();
+        while let Some((message, descriptor)) = connection.receive_message().await
+            && let Some(handover) = Handover::decode(&message)
+        {
+            let stream =
+                (session.clone()).serve_stream(handover, descriptor, pending_opens.token());
+            tasks.spawn_task(stream);
+        }
+        pending_opens.close();
+        pending_opens.wait().await;
+    };
+    let send_failures = async {
+        while let Some(failure) = queued_failures.recv().await {
+            let _ = connection.send_message(failure.as_bytes(), &[]).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = send_failures => {}
+        () = receive_handovers => {}
+    }
+}
+
+impl Session {
+    /// `descriptor` has a linger time of zero, so the program sees a reset if it is dropped.
+    async fn serve_stream(
+        self: Arc<Self>,
+        handover: Handover,
+        descriptor: Option<OwnedFd>,
+        pending_open: TaskTrackerToken,
+    ) {
+        let prepare_socket = || -> Result<_, Box<dyn Error>> {
+            let permit = acquire_descriptor()?;
+            let socket = Socket::from(descriptor.ok_or("the client has no free descriptor")?);
+            // This also fails for a descriptor that is no TCP socket.
+            socket.set_tcp_nodelay(true)?;
+            socket.set_nonblocking(true)?;
+            Ok((TcpStream::from_std(socket.into())?, permit))
+        };
+        let (socket, _permit) = match prepare_socket() {
+            Ok(socket_and_permit) => socket_and_permit,
+            Err(error) => return self.report_failure(&handover, &*error),
+        };
+        let options = StreamOptions {
+            isolation: self.isolation.clone(),
+            name_access: handover.name_access,
+        };
+        let socket = SocketHandover {
+            socket,
+            early_data: Vec::new(),
+            success_reply: Vec::new(),
+        };
+        let mut stream =
+            (self.client).connect_socket(&handover.host, handover.port, &options, socket);
+        // After a failure, the session stays open for the report.
+        let _pending_report = stream
+            .wait_until_open()
+            .await
+            .is_err()
+            .then_some(pending_open);
+        let Err(failure) = stream.wait_for_result().await else {
+            let _ = stream.close().await;
+            return;
+        };
+        // Programs and servers reset connections in normal use.
+        if !matches!(
+            failure,
+            StreamFailure::Stream {
+                cause: StreamError::ConnectionReset,
+                ..
+            }
+        ) {
+            self.report_failure(&handover, &failure);
+        }
+        if let Some(socket) = stream.abort().await {
+            let _ = socket.set_zero_linger();
+        }
+    }
+
+    fn report_failure(&self, Handover { host, port, .. }: &Handover, cause: &dyn Error) {
+        let _ = self
+            .failures
+            .try_send(format!("{host} port {port}: {cause}"));
+    }
+}

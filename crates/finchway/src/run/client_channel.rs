@@ -1,0 +1,111 @@
+//! The connection to the client, and the failures that it reports.
+
+use std::{
+    collections::HashSet,
+    future::pending,
+    io::{self, Write},
+    net::TcpStream,
+    os::{fd::AsFd, unix::fs::MetadataExt},
+    path::Path,
+};
+
+use anyhow::{Result, anyhow};
+use finchway_proxy::{Handover, HandoverAddress, HandoverConnection};
+use rustix::process::geteuid;
+
+/// Each failure is printed once, until this many different ones have been printed.
+const MAX_REMEMBERED_FAILURES: usize = 1024;
+
+/// How a user namespace shows the users that it does not map.
+const OVERFLOW_USER_ID: u32 = 65534;
+
+pub struct ClientChannel {
+    address: HandoverAddress,
+    /// Those under which a restarted client may appear.
+    trusted_user_ids: Vec<u32>,
+    /// `None` from the client's exit until the next handover to a new one.
+    connection: Option<HandoverConnection>,
+    printed_failures: HashSet<String>,
+}
+
+impl ClientChannel {
+    pub fn connect(data_directory: &Path) -> Result<Self> {
+        let connect = || -> io::Result<Self> {
+            let address = HandoverAddress::for_data_directory(data_directory)?;
+            let (owner_id, own_id) = (data_directory.metadata()?.uid(), geteuid().as_raw());
+            let mut trusted_user_ids = vec![0, owner_id, own_id];
+            let connection = HandoverConnection::connect(&address, &trusted_user_ids)?;
+            trusted_user_ids.extend((owner_id != own_id).then_some(OVERFLOW_USER_ID));
+            Ok(Self {
+                address,
+                trusted_user_ids,
+                connection: Some(connection),
+                printed_failures: HashSet::new(),
+            })
+        };
+        connect().map_err(|cause| match cause.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused => anyhow!(
+                "no client is running with data_directory {data_directory:?} in this network \
+                 namespace; start it with `finchway client`"
+            ),
+            _ => anyhow!("cannot reach the client of data_directory {data_directory:?}: {cause}"),
+        })
+    }
+
+    /// Resets `socket` if no client takes it.
+    pub async fn hand_over(&mut self, handover: &Handover, socket: TcpStream) {
+        if let Some(connection) = &self.connection
+            && (connection.send_handover(handover, socket.as_fd()).await).is_ok()
+        {
+            return;
+        }
+        let retry = async {
+            let connection = HandoverConnection::connect(&self.address, &self.trusted_user_ids)?;
+            connection.send_handover(handover, socket.as_fd()).await?;
+            io::Result::Ok(connection)
+        };
+        match retry.await {
+            Ok(connection) => self.connection = Some(connection),
+            Err(cause) => {
+                let Handover { host, port, .. } = handover;
+                self.report_failure(format!(
+                    "{host} port {port}: cannot reach the client: {cause}"
+                ));
+            }
+        }
+    }
+
+    /// Waits for a message from the client, and prints it. Cancel-safe.
+    pub async fn report_next_failure(&mut self) {
+        let Some(connection) = &self.connection else {
+            return pending().await;
+        };
+        let failure = connection.receive_failure().await.unwrap_or_else(|| {
+            self.connection = None;
+            self.printed_failures.clear();
+            "the client has stopped, or has reached its file descriptor limit".to_owned()
+        });
+        self.report_failure(failure);
+    }
+
+    pub fn report_failure(&mut self, failure: String) {
+        if self.printed_failures.len() == MAX_REMEMBERED_FAILURES {
+            self.printed_failures.clear();
+        }
+        let line = format!("finchway: {failure}\n");
+        if self.printed_failures.insert(failure) && tracing::enabled!(tracing::Level::WARN) {
+            let _ = io::stderr().write_all(line.as_bytes());
+        }
+    }
+
+    /// Prints the failures of the streams that are still opening. Open streams continue.
+    pub async fn close(mut self) {
+        if let Some(connection) = self.connection.take()
+            && connection.finish_handovers().is_ok()
+        {
+            while let Some(failure) = connection.receive_failure().await {
+                self.report_failure(failure);
+            }
+        }
+    }
+}

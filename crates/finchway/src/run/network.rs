@@ -1,0 +1,143 @@
+//! The program's network namespace: its addresses, routes and listeners.
+
+use std::{
+    io,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, UdpSocket},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use nix::sched::{CloneFlags, unshare};
+use socket2::{Domain, Socket, Type};
+
+use super::{
+    firewall::install_rules,
+    netlink::{encode_attribute, encode_request, send_requests},
+    resolver::OWN_ADDRESSES,
+};
+
+/// Also the default of resolvers that find no `resolv.conf`.
+pub const RESOLVER_ADDRESS: Ipv4Addr = Ipv4Addr::LOCALHOST;
+const DNS_PORT: u16 = 53;
+
+/// Below the ports that the program can bind, so that it has all others. Unassigned by IANA.
+const LISTENER_PORT: u16 = 4;
+
+/// That of the loopback interface in every namespace.
+const INTERFACE_INDEX: u32 = 1;
+
+/// Non-blocking sockets inside the namespace. Any thread can use them.
+pub struct NamespaceSockets {
+    /// One per IP version. The local address of an accepted socket is the program's destination.
+    pub listeners: Vec<TcpListener>,
+    pub resolver: UdpSocket,
+}
+
+/// Moves the calling thread into a new network namespace, and configures that.
+pub fn create_network() -> Result<NamespaceSockets> {
+    unshare(CloneFlags::CLONE_NEWNET)
+        .context("cannot create a network namespace; check the sysctl user.max_net_namespaces")?;
+    enable_interface().context("cannot enable the loopback interface")?;
+    let mut listeners = Vec::new();
+    for own_address in OWN_ADDRESSES {
+        match add_address_and_route(own_address) {
+            // The kernel has no IPv6. Names work without it.
+            Err(error)
+                if own_address.is_ipv6() && error.raw_os_error() == Some(libc::EOPNOTSUPP) =>
+            {
+                continue;
+            }
+            result => result
+                .with_context(|| format!("cannot add the address {own_address} and its route"))?,
+        }
+        let listener =
+            bind_listener(own_address).context("cannot create a transparent listener")?;
+        install_rules(own_address, listener.local_addr()?).context(
+            "cannot add an nftables rule; the kernel needs the modules nf_tables and nft_tproxy",
+        )?;
+        listeners.push(listener);
+    }
+    let resolver = UdpSocket::bind((RESOLVER_ADDRESS, DNS_PORT))?;
+    resolver.set_nonblocking(true)?;
+    Ok(NamespaceSockets {
+        listeners,
+        resolver,
+    })
+}
+
+pub fn get_octets(address: IpAddr) -> Vec<u8> {
+    match address {
+        IpAddr::V4(address) => address.octets().into(),
+        IpAddr::V6(address) => address.octets().into(),
+    }
+}
+
+/// As `ip link set lo up`.
+fn enable_interface() -> io::Result<()> {
+    // struct ifinfomsg: the family and type, the index, the flags and their mask.
+    let header =
+        [0, INTERFACE_INDEX, libc::IFF_UP as u32, libc::IFF_UP as u32].map(u32::to_ne_bytes);
+    send_requests(
+        None,
+        &[encode_request(libc::RTM_SETLINK, 0, &[header.concat()])],
+    )
+}
+
+/// As `ip address add ADDRESS dev lo nodad` and `ip route add local default dev lo src ADDRESS`.
+fn add_address_and_route(address: IpAddr) -> io::Result<()> {
+    let (octets, index) = (get_octets(address), INTERFACE_INDEX.to_ne_bytes());
+    let family = if address.is_ipv4() {
+        libc::AF_INET
+    } else {
+        libc::AF_INET6
+    } as u8;
+    let address_parts = [
+        // struct ifaddrmsg: the family, prefix length, flags, scope and index.
+        vec![
+            family,
+            octets.len() as u8 * 8,
+            libc::IFA_F_NODAD as u8,
+            libc::RT_SCOPE_UNIVERSE,
+        ],
+        index.into(),
+        encode_attribute(libc::IFA_LOCAL, &octets),
+    ];
+    let route_parts = [
+        // struct rtmsg: the family, two prefix lengths, TOS, table, protocol, scope, type and flags.
+        vec![family, 0, 0, 0],
+        vec![
+            libc::RT_TABLE_MAIN,
+            libc::RTPROT_STATIC,
+            libc::RT_SCOPE_HOST,
+            libc::RTN_LOCAL,
+        ],
+        vec![0; 4],
+        encode_attribute(libc::RTA_OIF, &index),
+        encode_attribute(libc::RTA_PREFSRC, &octets),
+    ];
+    let requests = [
+        encode_request(libc::RTM_NEWADDR, libc::NLM_F_CREATE, &address_parts),
+        encode_request(libc::RTM_NEWROUTE, libc::NLM_F_CREATE, &route_parts),
+    ];
+    send_requests(None, &requests)
+}
+
+fn bind_listener(own_address: IpAddr) -> io::Result<TcpListener> {
+    let loopback_address: IpAddr = match own_address {
+        IpAddr::V4(_) => Ipv4Addr::LOCALHOST.into(),
+        IpAddr::V6(_) => Ipv6Addr::LOCALHOST.into(),
+    };
+    let address = SocketAddr::new(loopback_address, LISTENER_PORT);
+    let socket = Socket::new(
+        Domain::for_address(address),
+        Type::STREAM.nonblocking(),
+        None,
+    )?;
+    // The option applies to both IP versions.
+    socket.set_ip_transparent_v4(true)?;
+    // Accepted sockets inherit this, so that the exit of this process or the client resets them.
+    socket.set_linger(Some(Duration::ZERO))?;
+    socket.bind(&address.into())?;
+    socket.listen(finchway_transport::listener::BACKLOG as i32)?;
+    Ok(socket.into())
+}

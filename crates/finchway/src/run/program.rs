@@ -1,0 +1,224 @@
+//! The program's process: its namespaces, privileges, signals and exit status.
+
+use std::{
+    env,
+    ffi::OsString,
+    fs, io,
+    os::fd::AsFd,
+    os::unix::{
+        fs::FileTypeExt,
+        process::{CommandExt, ExitStatusExt},
+    },
+    process::{Child, Command},
+    sync::mpsc,
+    thread,
+};
+
+use anyhow::{Context, Result};
+use finchway_transport::listener::register_descriptor;
+use nix::{
+    sched::{CloneFlags, unshare},
+    sys::{
+        signal::{SigSet, SigmaskHow, Signal, kill},
+        signalfd::{SfdFlags, SignalFd},
+    },
+    unistd::Pid,
+};
+use rustix::{
+    process::{getegid, geteuid, getpid, getppid, set_parent_process_death_signal},
+    thread::{CapabilitySet, capabilities, disable_transparent_huge_pages, set_capabilities},
+};
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
+    SeccompRule,
+};
+use tokio::io::Interest;
+
+/// With these, a process can create the other namespaces without a user namespace, and leave them.
+const NAMESPACE_CAPABILITIES: CapabilitySet =
+    CapabilitySet::SYS_ADMIN.union(CapabilitySet::NET_ADMIN);
+
+const FORWARDED_SIGNALS: [Signal; 6] = [
+    Signal::SIGHUP,
+    Signal::SIGINT,
+    Signal::SIGQUIT,
+    Signal::SIGTERM,
+    Signal::SIGUSR1,
+    Signal::SIGUSR2,
+];
+
+/// Proxies are unreachable inside, and the last two would add the host's domain to names.
+const REMOVED_VARIABLES: [&str; 7] = [
+    "all_proxy",
+    "ftp_proxy",
+    "http_proxy",
+    "https_proxy",
+    "rsync_proxy",
+    "localdomain",
+    "res_options",
+];
+
+/// As in a shell.
+const SIGNAL_STATUS_OFFSET: i32 = 128;
+
+pub struct Program {
+    child: Child,
+    signals: SignalFd,
+}
+
+/// A socket keeps its network namespace. Files and pipes stay open, as for `<(...)` in a shell.
+/// Call it before anything else is opened.
+pub fn close_inherited_sockets() -> io::Result<()> {
+    for entry in fs::read_dir("/proc/self/fd")? {
+        let entry = entry?;
+        if let Some(descriptor @ 3..) = entry
+            .file_name()
+            .to_str()
+            .and_then(|name| name.parse::<i32>().ok())
+            && fs::metadata(entry.path())?.file_type().is_socket()
+        {
+            nix::unistd::close(descriptor)?;
+        }
+    }
+    Ok(())
+}
+
+/// Gives this process, which must have one thread, its own mounts and the right to change them.
+///
+/// Root gets no user namespace, in which programs such as apt could not change to another user.
+pub fn enter_namespaces() -> Result<()> {
+    if !capabilities(None)?
+        .effective
+        .contains(NAMESPACE_CAPABILITIES)
+    {
+        enter_user_namespace().context(
+            "cannot create a user namespace; the host must allow them, see the sysctls \
+             user.max_user_namespaces, kernel.unprivileged_userns_clone and \
+             kernel.apparmor_restrict_unprivileged_userns",
+        )?;
+    }
+    unshare(CloneFlags::CLONE_NEWNS).context("cannot create a mount namespace")
+}
+
+fn enter_user_namespace() -> io::Result<()> {
+    let (user_id, group_id) = (geteuid().as_raw(), getegid().as_raw());
+    unshare(CloneFlags::CLONE_NEWUSER)?;
+    fs::write("/proc/self/setgroups", "deny")?;
+    fs::write("/proc/self/gid_map", format!("{group_id} {group_id} 1"))?;
+    fs::write("/proc/self/uid_map", format!("{user_id} {user_id} 1"))
+}
+
+impl Program {
+    /// Calls `prepare` on a new thread, whose namespaces the program then inherits.
+    pub fn start<T: Send + 'static>(
+        arguments: Vec<OsString>,
+        prepare: fn() -> Result<T>,
+    ) -> Result<(Self, T)> {
+        let signal_set = SigSet::from_iter(FORWARDED_SIGNALS.into_iter().chain([Signal::SIGCHLD]));
+        let original_mask = signal_set.thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
+        let signals =
+            SignalFd::with_flags(&signal_set, SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?;
+        let (sender, receiver) = mpsc::channel();
+        thread::Builder::new()
+            .name("namespace".to_owned())
+            .spawn(move || {
+                let spawn = |output| Ok((spawn_restricted(&arguments, original_mask)?, output));
+                let _ = sender.send(prepare().and_then(spawn));
+                // The end of this thread would kill the program.
+                loop {
+                    thread::park();
+                }
+            })?;
+        let (child, output) = receiver.recv()??;
+        Ok((Self { child, signals }, output))
+    }
+
+    /// Forwards signals to the program, and returns its exit status.
+    pub async fn wait_for_exit(mut self) -> io::Result<u8> {
+        let readiness = register_descriptor(self.signals.as_fd().try_clone_to_owned()?)?;
+        loop {
+            if let Some(status) = self.child.try_wait()? {
+                let signal_status = status.signal().map(|signal| SIGNAL_STATUS_OFFSET + signal);
+                return Ok(signal_status.or(status.code()).unwrap_or(1) as u8);
+            }
+            let read_signal = |_: &_| {
+                self.signals
+                    .read_signal()?
+                    .ok_or(io::ErrorKind::WouldBlock.into())
+            };
+            let info = readiness.async_io(Interest::READABLE, read_signal).await?;
+            let signal = Signal::try_from(info.ssi_signo as i32)?;
+            // A terminal sends its keys' signals to the program too, but a hangup only to a session's leader.
+            let is_from_keyboard = info.ssi_code == libc::SI_KERNEL && signal != Signal::SIGHUP;
+            if signal != Signal::SIGCHLD && !is_from_keyboard {
+                kill(Pid::from_raw(self.child.id() as i32), signal)?;
+            }
+        }
+    }
+}
+
+#[allow(unsafe_code)]
+fn spawn_restricted(arguments: &[OsString], signal_mask: SigSet) -> Result<Child> {
+    let mut command = Command::new(&arguments[0]);
+    command.args(&arguments[1..]);
+    for name in REMOVED_VARIABLES {
+        command.env_remove(name).env_remove(name.to_uppercase());
+    }
+    let filter = create_filter().context("cannot create the seccomp filter")?;
+    let mut sets = capabilities(None)?;
+    let removed = match geteuid().is_root() {
+        true => NAMESPACE_CAPABILITIES | CapabilitySet::SYS_PTRACE,
+        false => CapabilitySet::all(),
+    };
+    for set in [
+        &mut sets.effective,
+        &mut sets.permitted,
+        &mut sets.inheritable,
+    ] {
+        set.remove(removed);
+    }
+    let parent_pid = getpid();
+    let restrict_process = move || {
+        set_capabilities(None, sets)?;
+        // This also sets `no_new_privs`, so that no later program regains a capability.
+        seccompiler::apply_filter(&filter).map_err(|_| io::Error::last_os_error())?;
+        set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+        if getppid() != Some(parent_pid) {
+            return Err(io::ErrorKind::Interrupted.into());
+        }
+        // Undoes a setting that is meant for this executable's allocator.
+        disable_transparent_huge_pages(false)?;
+        Ok(signal_mask.thread_set_mask()?)
+    };
+    // SAFETY: The closure only makes system calls. It allocates nothing and takes no lock.
+    unsafe { command.pre_exec(restrict_process) };
+    (command.spawn()).with_context(|| format!("cannot execute {:?}", arguments[0]))
+}
+
+/// Denies `AF_VSOCK`, which leads to a virtual machine's host from every network namespace.
+fn create_filter() -> Result<BpfProgram> {
+    let is_vsock = SeccompCondition::new(
+        0,
+        SeccompCmpArgLen::Dword,
+        SeccompCmpOp::Eq,
+        libc::AF_VSOCK as u64,
+    )?;
+    let rules = [(libc::SYS_socket, vec![SeccompRule::new(vec![is_vsock])?])];
+    let denial = SeccompAction::Errno(libc::EAFNOSUPPORT as u32);
+    let filter = SeccompFilter::new(
+        rules.into(),
+        SeccompAction::Allow,
+        denial,
+        env::consts::ARCH.try_into()?,
+    )?;
+    let mut program = BpfProgram::try_from(filter)?;
+    // The library would kill 32-bit programs on a 64-bit host.
+    for instruction in &mut program {
+        if (u32::from(instruction.code), instruction.k)
+            == (libc::BPF_RET, libc::SECCOMP_RET_KILL_PROCESS)
+        {
+            instruction.k = libc::SECCOMP_RET_ALLOW;
+        }
+    }
+    Ok(program)
+}

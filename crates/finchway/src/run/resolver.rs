@@ -1,0 +1,202 @@
+//! A name server that answers at once, with addresses that stand for the names. The exit resolves them.
+
+use std::{
+    collections::HashMap,
+    io,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+};
+
+use hickory_proto::{
+    op::{Message, MessageType, Query, ResponseCode},
+    rr::{RData, Record, RecordType},
+};
+use parking_lot::Mutex;
+use tokio::net::UdpSocket;
+
+/// 198.18.0.0/15, which RFC 2544 reserves, and as many unique local addresses.
+const FIRST_IPV4_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
+const FIRST_IPV6_ADDRESS: Ipv6Addr = Ipv6Addr::new(0xfd66, 0x696e, 0x6368, 0, 0, 0, 0, 0);
+const ADDRESS_COUNT: u32 = 1 << 17;
+
+/// The source addresses of the program's connections. With only 127.0.0.1 and ::1, `getaddrinfo`
+/// with `AI_ADDRCONFIG` would return no address of a requested family.
+pub const OWN_ADDRESSES: [IpAddr; 2] = {
+    let (ipv4_address, ipv6_address) = compute_addresses(1);
+    [IpAddr::V4(ipv4_address), IpAddr::V6(ipv6_address)]
+};
+const FIRST_NAME_INDEX: u32 = 2;
+
+/// An address is valid for one run, so a cache on disk must not keep it.
+const TTL_SECONDS: u32 = 1;
+const MAX_QUERY_BYTES: usize = 1500;
+
+const fn compute_addresses(index: u32) -> (Ipv4Addr, Ipv6Addr) {
+    (
+        Ipv4Addr::from_bits(FIRST_IPV4_ADDRESS.to_bits() + index),
+        Ipv6Addr::from_bits(FIRST_IPV6_ADDRESS.to_bits() + index as u128),
+    )
+}
+
+/// No address is reused, since a program may keep it for any time.
+#[derive(Default)]
+pub struct NameTable {
+    names: Vec<String>,
+    indices: HashMap<String, u32>,
+}
+
+impl NameTable {
+    /// Returns the name that `address` stands for, or any other address as text. `None` means an
+    /// address of the reserved ranges that no name has.
+    pub fn find_host(&self, address: IpAddr) -> Option<String> {
+        let index = match address {
+            IpAddr::V4(address) => address
+                .to_bits()
+                .wrapping_sub(FIRST_IPV4_ADDRESS.to_bits())
+                .into(),
+            IpAddr::V6(address) => address.to_bits().wrapping_sub(FIRST_IPV6_ADDRESS.to_bits()),
+        };
+        if index >= u128::from(ADDRESS_COUNT) {
+            return Some(address.to_string());
+        }
+        let name_index = (index as u32).checked_sub(FIRST_NAME_INDEX)?;
+        self.names.get(name_index as usize).cloned()
+    }
+
+    /// Returns `None` if no address is left.
+    fn assign_addresses(&mut self, name: String) -> Option<(Ipv4Addr, Ipv6Addr)> {
+        // RFC 6761, section 6.3.
+        if name.rsplit('.').next() == Some("localhost") {
+            return Some((Ipv4Addr::LOCALHOST, Ipv6Addr::LOCALHOST));
+        }
+        if let Some(&index) = self.indices.get(&name) {
+            return Some(compute_addresses(index));
+        }
+        let index = FIRST_NAME_INDEX + self.names.len() as u32;
+        (index < ADDRESS_COUNT).then(|| {
+            self.names.push(name.clone());
+            self.indices.insert(name, index);
+            compute_addresses(index)
+        })
+    }
+
+    fn answer_query(&mut self, query: &Query) -> Result<Option<Record>, ResponseCode> {
+        if !query.query_type.is_ip_addr() || query.name.is_root() {
+            return Ok(None);
+        }
+        let name = query
+            .name
+            .to_ascii()
+            .trim_end_matches('.')
+            .to_ascii_lowercase();
+        let (ipv4_address, ipv6_address) =
+            self.assign_addresses(name).ok_or(ResponseCode::ServFail)?;
+        let data = match query.query_type {
+            RecordType::A => RData::A(ipv4_address.into()),
+            _ => RData::AAAA(ipv6_address.into()),
+        };
+        Ok(Some(Record::from_rdata(
+            query.name.clone(),
+            TTL_SECONDS,
+            data,
+        )))
+    }
+
+    fn create_response(&mut self, datagram: &[u8]) -> Option<Vec<u8>> {
+        let request = Message::from_vec(datagram).ok()?;
+        let ([query], MessageType::Query) = (&request.queries[..], request.metadata.message_type)
+        else {
+            return None;
+        };
+        let mut response = Message::response(request.metadata.id, request.metadata.op_code);
+        response.metadata.recursion_desired = request.metadata.recursion_desired;
+        response.metadata.recursion_available = true;
+        match self.answer_query(query) {
+            Ok(record) => response.answers.extend(record),
+            Err(code) => response.metadata.response_code = code,
+        }
+        response.queries = request.queries;
+        response.to_vec().ok()
+    }
+}
+
+pub async fn serve_queries(socket: &UdpSocket, names: &Mutex<NameTable>) -> io::Result<()> {
+    let mut buffer = [0; MAX_QUERY_BYTES];
+    loop {
+        let (length, sender) = socket.recv_from(&mut buffer).await?;
+        let response = names.lock().create_response(&buffer[..length]);
+        if let Some(response) = response {
+            let _ = socket.send_to(&response, sender).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hickory_proto::rr::Name;
+
+    use super::*;
+
+    fn query_name(names: &mut NameTable, name: &str, kind: RecordType) -> Message {
+        let mut request = Message::query();
+        request.add_query(Query::query(Name::from_ascii(name).unwrap(), kind));
+        Message::from_vec(&names.create_response(&request.to_vec().unwrap()).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn addresses_of_both_families_lead_back_to_their_name() {
+        let names = &mut NameTable::default();
+        for (name, kind, expected) in [
+            ("A.example.", RecordType::A, "a.example"),
+            ("b_1.example.", RecordType::AAAA, "b_1.example"),
+            ("a.example.", RecordType::AAAA, "a.example"),
+            ("app.localhost.", RecordType::A, "127.0.0.1"),
+        ] {
+            let address = query_name(names, name, kind).answers[0]
+                .data
+                .ip_addr()
+                .unwrap();
+            assert_eq!(names.find_host(address).unwrap(), expected);
+        }
+        assert_eq!(names.names.len(), 2);
+        assert!(
+            query_name(names, "a.example.", RecordType::HTTPS)
+                .answers
+                .is_empty()
+        );
+        assert_eq!(names.create_response(b"invalid"), None);
+    }
+
+    #[test]
+    fn unassigned_address_has_no_host() {
+        let find_host = |text: &str| NameTable::default().find_host(text.parse().unwrap());
+        for address in [
+            "198.18.0.0",
+            "198.18.0.2",
+            "198.19.255.255",
+            "fd66:696e:6368::2",
+        ] {
+            assert_eq!(find_host(address), None);
+        }
+        for address in ["198.17.255.255", "198.20.0.0", "2001:db8::1"] {
+            assert_eq!(find_host(address).unwrap(), address);
+        }
+    }
+
+    #[test]
+    fn full_table_reuses_no_address() {
+        let names = &mut NameTable::default();
+        for index in FIRST_NAME_INDEX..ADDRESS_COUNT {
+            names
+                .assign_addresses(format!("host{index}.example"))
+                .unwrap();
+        }
+        let response = query_name(names, "new.example.", RecordType::A);
+        assert_eq!(response.metadata.response_code, ResponseCode::ServFail);
+        assert_eq!(
+            query_name(names, "host2.example.", RecordType::A)
+                .answers
+                .len(),
+            1
+        );
+    }
+}
