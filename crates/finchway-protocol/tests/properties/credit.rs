@@ -265,6 +265,23 @@ fn a_collapsed_window_has_a_surplus_whose_drain_grants_nothing() {
 }
 
 #[test]
+fn a_single_cell_between_large_turns_causes_no_surplus() {
+    let (mut now, round_trip) = (Instant::now(), Duration::from_millis(25));
+    let mut window = ReceiveWindow::new(CIRCUIT_WINDOW, now);
+    // A relay with 2,000 downloads serves two quanta at once, and then a cell from the progress floor.
+    let drains = [(45, 7), (0, 7), (330, 1)].into_iter().cycle();
+    for (milliseconds, cell_count) in drains.take(60) {
+        window
+            .record_received(window.get_outstanding_credit() as usize)
+            .unwrap();
+        now += Duration::from_millis(milliseconds);
+        window.record_drained(cell_count * LARGE_CELL_SIZE, round_trip, now);
+        window.take_hop_grant(usize::MAX, cell_count * LARGE_CELL_SIZE, round_trip);
+        assert_eq!(window.take_surplus(round_trip), None);
+    }
+}
+
+#[test]
 fn a_sender_with_less_than_a_cell_of_credit_gets_a_grant_after_a_surplus() {
     let (mut now, round_trip) = (Instant::now(), Duration::from_millis(1));
     let mut window = ReceiveWindow::new(CIRCUIT_WINDOW, now);

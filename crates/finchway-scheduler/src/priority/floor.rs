@@ -10,6 +10,10 @@ use super::{Micros, ROUND_DURATION};
 const TARGET_SHARE: f64 = 0.1;
 pub(super) const MAX_SERVICE_INTERVAL: Micros = 450_000;
 
+/// A write costs about the same CPU time whatever its size, so the interval also grows with the number
+/// of flows beyond this many writes a second. Otherwise 2,000 flows would each get two writes per round.
+const MAX_WRITES_PER_SECOND: f64 = 4000.0;
+
 /// This long after its promotion, a flow may pass low-rate flows too.
 const ESCALATION_WAIT: Micros = 100_000;
 
@@ -20,22 +24,23 @@ const FIRST_CELL_LEAD: Micros = 250_000;
 /// After this long without bulk service, a flow's next cell starts a transfer.
 pub(super) const TRANSFER_TIMEOUT: Micros = 2_000_000;
 
-/// `served_at` is the time of the flow's latest bulk service. `equal_rate` is one flow's equal share,
-/// in bytes per second.
+/// `served_at` is the time of the flow's latest bulk service.
 pub(super) fn compute_promotion_time(
     waiting_since: Micros,
     served_at: Option<Micros>,
-    equal_rate: f64,
+    service_interval: Micros,
 ) -> Micros {
     let Some(served_at) = served_at.filter(|time| time + TRANSFER_TIMEOUT > waiting_since) else {
         // The request has used up part of the second already, so the first cell leads the floor.
         return waiting_since.saturating_sub(FIRST_CELL_LEAD);
     };
-    (waiting_since + ROUND_DURATION / 2).max(served_at + compute_service_interval(equal_rate))
+    (waiting_since + ROUND_DURATION / 2).max(served_at + service_interval)
 }
 
-pub(super) fn compute_service_interval(equal_rate: f64) -> Micros {
-    let interval = 1e6 * CellSize::Large.to_bytes() as f64 / (TARGET_SHARE * equal_rate);
+/// `equal_rate` is one flow's equal share of the node's `total_rate`, in bytes per second.
+pub(super) fn compute_service_interval(equal_rate: f64, total_rate: f64) -> Micros {
+    let line_interval = 1e6 * CellSize::Large.to_bytes() as f64 / (TARGET_SHARE * equal_rate);
+    let interval = line_interval.max(1e6 * total_rate / equal_rate / MAX_WRITES_PER_SECOND);
     (interval as Micros).clamp(ROUND_DURATION, MAX_SERVICE_INTERVAL)
 }
 

@@ -46,6 +46,26 @@ fn the_floor_promotes_a_download_and_no_padding() {
 }
 
 #[test]
+fn the_floor_waits_longer_among_thousands_of_flows_on_a_fast_line() {
+    let now = Instant::now();
+    let promotion_millis = [500, 2000].map(|flow_count| {
+        let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
+        scheduler.promote_overdue_flows(250_000_000, now);
+        let ids = Vec::from_iter((0..flow_count).map(|socket| {
+            let id = scheduler.add_flow(socket, FlowClass::Destination, ());
+            scheduler.record_arrival(id, CELL_SIZE, Source::Declared(Demand::MAX), now);
+            scheduler.mark_ready(id, now);
+            id
+        }));
+        for id in ids {
+            scheduler.record_service(id, CELL_SIZE, Backlog::Ready, now);
+        }
+        (scheduler.get_next_timeout().unwrap() - now).as_millis()
+    });
+    assert_eq!(promotion_millis, [250, 450]);
+}
+
+#[test]
 fn the_first_cell_of_a_transfer_leads_the_floor_even_after_a_receipt() {
     let mut now = Instant::now();
     let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
