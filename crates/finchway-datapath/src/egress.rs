@@ -67,6 +67,8 @@ pub struct Egress {
     shard: Shard,
     shard_rate: u64,
     remaining_bulk_bytes: usize,
+    /// Until this time, the process has no CPU time for bulk.
+    bulk_resumes_at: Instant,
     /// When to continue, if the round ended with sockets remaining.
     continue_at: Option<Instant>,
 }
@@ -77,6 +79,7 @@ impl Egress {
             shard,
             shard_rate: uplink.get_rate(),
             remaining_bulk_bytes: 0,
+            bulk_resumes_at: now,
             continue_at: None,
             uplink,
             sockets: Vec::new(),

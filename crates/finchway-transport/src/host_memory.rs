@@ -1,9 +1,11 @@
 //! The default of `max_queue_memory`, which must fit the RAM and the process's cgroup.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::path::PathBuf;
+
+use crate::cgroup::{list_cgroup_directories, read_numbers};
+
+/// The limits of cgroup v2, and that of v1.
+const LIMIT_FILE_NAMES: [&str; 3] = ["memory.max", "memory.high", "memory.limit_in_bytes"];
 
 const MAX_DEFAULT_BYTES: u64 = 512 << 20;
 
@@ -29,8 +31,7 @@ pub(crate) fn check_queue_memory(max_queue_memory: u64) {
 }
 
 fn read_available_bytes() -> u64 {
-    let memberships = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let cgroup_limit = read_cgroup_limit(Path::new("/sys/fs/cgroup"), &memberships);
+    let cgroup_limit = read_lowest_limit(&list_cgroup_directories("memory"));
     let system = rustix::system::sysinfo();
     let ram_bytes = system.totalram as u64 * u64::from(system.mem_unit);
     ram_bytes.min(cgroup_limit.unwrap_or(u64::MAX))
@@ -41,29 +42,17 @@ fn scale_to_default(available_bytes: u64) -> u64 {
     (mebibytes.max(1) << 20).min(MAX_DEFAULT_BYTES)
 }
 
-/// Returns the lowest memory limit of the cgroups in `memberships`, the text of `/proc/self/cgroup`, and
-/// of their ancestors. A container may see only an ancestor, mounted at `root`.
-fn read_cgroup_limit(root: &Path, memberships: &str) -> Option<u64> {
-    let list_limit_files = |line: &str| -> Option<Vec<PathBuf>> {
-        let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
-        let names: &[&str] = match controllers {
-            "" => &["memory.max", "memory.high"],
-            "memory" => &["memory.limit_in_bytes"],
-            _ => return None,
-        };
-        let directories =
-            (Path::new(path).ancestors()).map(|path| root.join(controllers).join(path));
-        let files = directories.flat_map(|path| names.iter().map(move |name| path.join(name)));
-        Some(files.collect())
-    };
-    // A file without a limit holds "max".
-    (memberships.lines().filter_map(list_limit_files).flatten())
-        .filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok())
+fn read_lowest_limit(directories: &[PathBuf]) -> Option<u64> {
+    (directories.iter())
+        .flat_map(|directory| LIMIT_FILE_NAMES.map(|name| directory.join(name)))
+        .filter_map(|path| read_numbers(&path).map(|[limit]| limit))
         .min()
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]
@@ -86,17 +75,14 @@ mod tests {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, text).unwrap();
         }
-        for (memberships, expected_limit) in [
-            ("0::/a.slice/b.service\n", Some(3000)),
-            ("0::/a.slice/c.service\n", Some(2000)),
-            ("5:cpu:/a.slice\n4:memory:/not/mounted\n0::/\n", Some(4000)),
-            ("0::/\n", None),
+        for (paths, expected_limit) in [
+            (["a.slice/b.service", "a.slice"], Some(3000)),
+            (["a.slice/c.service", "a.slice"], Some(2000)),
+            (["memory/not-mounted", "memory"], Some(4000)),
+            (["a.slice/b.service", ""], None),
         ] {
-            assert_eq!(
-                read_cgroup_limit(root.path(), memberships),
-                expected_limit,
-                "{memberships}"
-            );
+            let directories = paths.map(|path| root.path().join(path));
+            assert_eq!(read_lowest_limit(&directories), expected_limit, "{paths:?}");
         }
     }
 }

@@ -24,6 +24,10 @@ impl Egress {
         self.shard_rate = self.shard.share_rate(self.get_rate(), ready_flow_count);
     }
 
+    pub fn defer_bulk(&mut self, resume_at: Instant) {
+        self.bulk_resumes_at = resume_at;
+    }
+
     /// Returns the size of the next write, or `None` if no socket may be written in this round.
     pub(crate) fn request_write(
         &mut self,
@@ -61,6 +65,10 @@ impl Egress {
     ) -> Result<usize, Instant> {
         if self.remaining_bulk_bytes == 0 {
             return Err(now);
+        }
+        if urgency == Urgency::Bulk && now < self.bulk_resumes_at {
+            self.shard.stop_waiting();
+            return Err(self.bulk_resumes_at);
         }
         let result = self.check_pacer(urgency, now);
         if urgency != Urgency::Bulk {

@@ -87,6 +87,11 @@ impl Engine {
         timeouts.into_iter().flatten().min()
     }
 
+    /// Writes only low-rate cells and the progress floor before `resume_at`. Replaces any earlier time.
+    pub fn defer_bulk(&mut self, resume_at: Instant) {
+        self.context.egress.defer_bulk(resume_at);
+    }
+
     /// Serves the socket that ranks highest. Returns false once this iteration has nothing more to write.
     pub fn write_next_socket(&mut self, now: Instant) -> bool {
         self.context.now = now;

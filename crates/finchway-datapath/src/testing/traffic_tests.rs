@@ -191,6 +191,32 @@ fn transfer_progresses_each_second_among_short_requests_on_its_circuit() {
 }
 
 #[test]
+fn deferred_bulk_keeps_the_floor_and_delays_no_low_rate_stream() {
+    const BYTE_COUNT: usize = 1 << 20;
+
+    let mut case = Case::new(&mut Choices(&[]));
+    let resume_at = case.network.now + 4000 * ROUND_DURATION;
+    for worker in &mut case.network.nodes[EXIT - 1].workers {
+        worker.engine.defer_bulk(resume_at);
+    }
+    let sizes = [(1, 10_000), (1, BYTE_COUNT)];
+    case.client.open_stream(&mut case.network, EXIT, sizes[0]);
+    run_rounds(&mut case, 300);
+    assert_eq!(get_application(&mut case).read_bytes, sizes[0].1);
+    case.client.open_stream(&mut case.network, EXIT, sizes[1]);
+    let read_bytes = [1000, 1000, 1000, 6000].map(|round_count| {
+        run_rounds(&mut case, round_count);
+        let application = case.client.streams[1].application.as_ref();
+        application.unwrap().read_bytes
+    });
+    assert!(
+        read_bytes.is_sorted_by(|a, b| a < b) && read_bytes[2] < 100_000,
+        "{read_bytes:?}"
+    );
+    assert_eq!(read_bytes[3], BYTE_COUNT);
+}
+
+#[test]
 fn only_a_relay_limits_its_wake_ups() {
     let mut case = Case::new(&mut Choices(&[]));
     case.client.open_stream(&mut case.network, EXIT, (1, 1000));
