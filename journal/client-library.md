@@ -32,6 +32,18 @@ The plain HTTP proxy keeps its loopback connection, because it reads that socket
 The proxy never dropped a stream's task before its end, and the pool relied on that: it learned of an end only from that task. A caller of `connect` can cancel at any time, for example with a timeout.
 Dropping the task now reports the end. `cancelled_connect_leaves_no_stream` fails without that.
 
+## One dependency and one call
+
+A program still needed its own parser for the network file, which lived in the binary, and three crates for the types in the API. The parser moved to `finchway-config`, whose `clap` became optional, and the library re-exports those types.
+
+- **`bootstrap` takes a data directory,** unlike the one-argument call that users had suggested. A default would be either temporary, and draw new guards at each start, or shared, and locked by the first program.
+- **It has a timeout,** and its error carries the client's `problem`. `wait_until_ready` alone waits forever with a wrong network file.
+- **A network whose authorities are all on loopback counts as a testing network.** No other network can work there, and a key in the file would be rejected by earlier releases.
+- **`serve` still connects streams to a local address.** Handing them to the caller needs a far end without a socket, which was not built.
+
+`scripts/check-library` builds the example as a foreign crate against a git URL, runs it, and checks with `strace` that it never calls `listen`.
+That build takes four core-minutes, so CI runs the script with the example that the workspace has already built.
+
 ## Checks
 
 The proxy's end-to-end tests pass unchanged. `library.rs` runs a client in the test's process against real relays: a 16 MiB echo across the loss of a middle with its exact events, typed errors, isolation, lookups and shutdown.

@@ -1,5 +1,6 @@
 //! A client's start, settings, state and shutdown. The submodules open its streams.
 
+mod bootstrap;
 mod data_stream;
 mod hidden_services;
 mod lookup;
@@ -12,6 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use finchway_config::ConfigError;
 use finchway_directory::{DirectoryError, DirectoryHandle, Subscriber};
 use finchway_protocol::identity::{Identity, IdentityKey};
 use finchway_storage::{DataDirectory, StorageError};
@@ -42,8 +44,15 @@ use crate::{
 /// behind its circuit's queue at a slow relay, or for the end of an outage.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Why a client did not start, or did not accept new settings.
 #[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
 pub enum ClientError {
+    /// The network file is unreadable or invalid.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error("the client has no circuit after {timeout:?}: {problem}")]
+    BootstrapTimeout { timeout: Duration, problem: String },
     #[error("cannot start the client: {0}")]
     Io(io::Error),
     #[error(transparent)]

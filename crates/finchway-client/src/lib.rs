@@ -1,18 +1,6 @@
-//! A Finchway client as an asynchronous library. It opens no listener and sets no allocator.
+#![doc = include_str!("../README.md")]
 //!
-//! ```no_run
-//! use finchway_client::{ClientCore, StreamOptions};
-//! use tokio::io::{AsyncReadExt, AsyncWriteExt};
-//!
-//! async fn fetch_page(client: &ClientCore) -> Result<String, Box<dyn std::error::Error>> {
-//!     client.wait_until_ready().await;
-//!     let mut stream = client.connect("example.org", 80, &StreamOptions::default()).await?;
-//!     stream.write_all(b"GET / HTTP/1.0\r\nHost: example.org\r\n\r\n").await?;
-//!     let mut response = String::new();
-//!     stream.read_to_string(&mut response).await?;
-//!     Ok(response)
-//! }
-//! ```
+//! # Structure
 //!
 //! The data path moves every stream byte. In this crate, `client` has the API, `pool` keeps each
 //! stream on a working circuit, and `policy` chooses the routes. The last two are free of I/O;
@@ -43,6 +31,18 @@ pub use client::{ClientCore, ClientError, DataStream, SocketHandover, SocketStre
 pub use error::StreamError;
 pub use event::ClientEvent;
 pub use failure::{FailureKind, StreamFailure};
+// The types of other crates that the API needs, so that a program has one dependency.
+pub use finchway_config::ConfigError;
+pub use finchway_directory::{
+    DirectoryError,
+    hidden::{ClientPublicKey, KeyName, ServiceKey, ServiceName},
+};
+pub use finchway_protocol::{
+    handshake::{OnionKey, OnionPublicKey},
+    identity::Identity,
+    message::HopAddress,
+};
+pub use finchway_storage::{DataDirectory, StorageError};
 pub use hidden::{Service, ServiceError, ServiceOptions, ServiceStatus};
 pub use options::{IsolationToken, NameAccess, StreamOptions};
 pub use pool::StreamId;

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+/// The default shares circuits with all other default streams, and reaches no private name.
 #[derive(Clone, Debug, Default)]
 pub struct StreamOptions {
     pub isolation: IsolationToken,

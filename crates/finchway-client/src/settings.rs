@@ -1,7 +1,8 @@
 //! What a user configures.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, path::Path, sync::Arc};
 
+use finchway_config::{ConfigError, NetworkFile};
 use finchway_directory::{DirectorySettings, hidden::ServiceName};
 use finchway_protocol::{handshake::OnionPublicKey, identity::Identity, message::HopAddress};
 use finchway_transport::DataPathSettings;
@@ -13,12 +14,26 @@ use crate::{
     target::{canonicalize_host, is_onion_name},
 };
 
+/// Start with [`Self::from_network_file`], and change fields as needed.
 #[derive(Clone, Debug)]
 pub struct ClientSettings {
     pub directory: DirectorySettings,
     pub paths: PathSettings,
     pub endpoints: Vec<EndpointAddress>,
     pub data_path: DataPathSettings,
+}
+
+impl ClientSettings {
+    /// Returns the default settings for the network of the file at `path`.
+    pub fn from_network_file(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
+        let path = path.as_ref();
+        Ok(Self {
+            directory: NetworkFile::load_settings(path, NetworkFile::is_testing_network(path)?)?,
+            paths: PathSettings::default(),
+            endpoints: Vec::new(),
+            data_path: DataPathSettings::default(),
+        })
+    }
 }
 
 /// Circuits are spread evenly over the relays that the user has named for a position.

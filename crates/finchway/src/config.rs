@@ -4,25 +4,23 @@
 //! kind of daemon. `#[serde(flatten)]` would do it in one pass, but loses the line of an error.
 
 mod kinds;
-mod network_file;
 mod paths;
 mod sections;
 mod services;
 
 use std::path::Path;
 
-use finchway_config::{Address, ConfigError, ConfigFile, NodeKind};
+use finchway_config::{Address, ConfigError, ConfigFile, NodeKind, locate_invalid_setting};
 use finchway_directory::{AuthorityAddress, DirectoryHandle, DirectorySettings};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_aux::serde_introspection::serde_introspect;
 
-use self::sections::{CommonConfig, DataPathConfig, locate_invalid_setting};
+use self::sections::{CommonConfig, DataPathConfig};
 pub use self::{
     kinds::{
         AuthorityConfig, ClientConfig, ClientDaemonSettings, DEFAULT_SOCKS_LISTEN, EndpointConfig,
         RelayConfig,
     },
-    network_file::NetworkFile,
     sections::{read_data_directory, read_directory_settings},
     services::{ServiceEntry, ServicePort},
 };

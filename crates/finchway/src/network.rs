@@ -4,6 +4,7 @@ use std::{io::Write, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use atomic_write_file::AtomicWriteFile;
+use finchway_config::NetworkFile;
 use finchway_directory::{
     AuthorityAddress, DirectorySettings, Successor, is_private_address, load_current_settings,
     load_shared_authorities,
@@ -11,7 +12,7 @@ use finchway_directory::{
 use finchway_storage::{load_identity_key, load_state, store_state};
 
 use crate::{
-    config::{NetworkFile, read_directory_settings},
+    config::read_directory_settings,
     status::{StatusDetails, fetch_report},
 };
 

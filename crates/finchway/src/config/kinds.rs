@@ -4,7 +4,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use finchway_client::{ClientSettings, EndpointAddress, Isolation, PathSettings};
 use finchway_config::{
-    Address, AddressList, ConfigError, NodeKind, Rate, RemoteAddress, Size, TimeSpan,
+    Address, AddressList, ConfigError, NodeKind, Rate, RemoteAddress, Size, TimeSpan, check_ports,
+    locate_invalid_setting,
 };
 use finchway_directory::{
     AuthoritySettings, ExitPolicy, FamilySecret, Membership, RelayDetails, RelaySet, Roles,
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Config, KindConfig,
-    sections::{check_minimum, check_ports, locate_invalid_setting},
+    sections::check_minimum,
     services::{ServiceEntry, check_services},
     warn_unless_loopback,
 };

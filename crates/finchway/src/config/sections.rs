@@ -5,16 +5,17 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use finchway_config::{Address, ConfigError, ConfigFile, Rate, Size};
-use finchway_directory::{AuthorityAddress, DirectoryError, DirectorySettings, is_private_address};
+use finchway_config::{
+    Address, ConfigError, ConfigFile, NetworkFile, Rate, Size, check_authority_addresses,
+    check_authority_hosts, deserialize_authorities,
+};
+use finchway_config::{check_ports, locate_invalid_setting};
+use finchway_directory::{AuthorityAddress, DirectorySettings};
 use finchway_scheduler::SchedulerKind;
 use finchway_transport::DataPathSettings;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
-use super::{
-    NetworkFile,
-    paths::{check_data_directory, find_linked_data_directory, resolve_file_path},
-};
+use super::paths::{check_data_directory, find_linked_data_directory, resolve_file_path};
 
 const MIN_QUEUE_MEMORY: Size = Size(1 << 20);
 const MAX_WORKER_THREADS: usize = 64;
@@ -178,98 +179,6 @@ pub fn check_minimum<T: Ord + Display>(
             key,
             format!("expected at least {minimum}, found {value}; omit the key for the default"),
         )),
-        _ => Ok(()),
-    }
-}
-
-/// The kernel would replace port 0 with one that no peer knows.
-pub fn check_ports(
-    file: &ConfigFile,
-    key: &str,
-    ports: impl IntoIterator<Item = u16>,
-) -> Result<(), ConfigError> {
-    if ports.into_iter().any(|port| port == 0) {
-        return Err(file.reject_key(key, "has port 0, expected a port from 1 to 65535"));
-    }
-    Ok(())
-}
-
-/// Parses each address like all others in a configuration file.
-pub fn deserialize_authorities<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Vec<AuthorityAddress>, D::Error> {
-    #[derive(Deserialize)]
-    #[serde(
-        deny_unknown_fields,
-        expecting = "a table with `address` and `identity`"
-    )]
-    struct Entry {
-        address: Address,
-        identity: finchway_protocol::identity::Identity,
-    }
-
-    let convert_entry = |entry: Entry| AuthorityAddress {
-        address: entry.address.0,
-        identity: entry.identity,
-    };
-    Ok(Vec::deserialize(deserializer)?
-        .into_iter()
-        .map(convert_entry)
-        .collect())
-}
-
-/// Fails if an authority has an IP address at which other hosts cannot reach it.
-pub fn check_authority_hosts(
-    file: &ConfigFile,
-    authorities: &[AuthorityAddress],
-    allows_private_addresses: bool,
-) -> Result<(), ConfigError> {
-    for AuthorityAddress { address, .. } in authorities {
-        let kind = match address.ip().to_canonical() {
-            ip if ip.is_unspecified() => "wildcard",
-            ip if ip.is_multicast() => "multicast",
-            ip if is_private_address(ip) && !allows_private_addresses => "private",
-            _ => continue,
-        };
-        let cause = format!("has the {kind} address {address}, expected one that all nodes reach");
-        return Err(file.reject_key("authorities", cause));
-    }
-    Ok(())
-}
-
-pub fn check_authority_addresses(
-    file: &ConfigFile,
-    authorities: &[AuthorityAddress],
-) -> Result<(), ConfigError> {
-    check_ports(
-        file,
-        "authorities",
-        authorities.iter().map(|server| server.address.port()),
-    )?;
-    let is_shared = |server: &&AuthorityAddress| {
-        let mut others = authorities.iter();
-        others.any(|other| other.address == server.address && other.identity != server.identity)
-    };
-    match authorities.iter().find(is_shared) {
-        Some(server) => Err(file.reject_key(
-            "authorities",
-            format!(
-                "has two identities at {}, expected one authority per address and port",
-                server.address
-            ),
-        )),
-        None => Ok(()),
-    }
-}
-
-/// Adds the file and line to the result of a settings struct's `validate`.
-pub fn locate_invalid_setting(
-    file: &ConfigFile,
-    result: Result<(), DirectoryError>,
-) -> Result<(), ConfigError> {
-    match result {
-        Err(DirectoryError::InvalidSetting { key, cause }) => Err(file.reject_key(key, cause)),
-        // Validation does no I/O, so it has no other error.
         _ => Ok(()),
     }
 }

@@ -8,8 +8,9 @@ use std::{
 };
 
 use finchway_client::{
-    ClientCore, ClientEvent, ClientSettings, DataStream, EndpointAddress, FailureKind,
-    IsolationToken, NameAccess, StreamError, StreamFailure, StreamOptions,
+    ClientCore, ClientError, ClientEvent, ClientSettings, DataStream, EndpointAddress, FailureKind,
+    IsolationToken, NameAccess, ServiceKey, ServiceOptions, StreamError, StreamFailure,
+    StreamOptions,
 };
 use finchway_directory::{AuthorityAddress, DirectorySettings};
 use finchway_protocol::message::HopAddress;
@@ -272,4 +273,55 @@ fn exit_resolves_names_and_addresses() {
             }
         ));
     });
+}
+
+#[test]
+fn bootstrapped_clients_publish_and_reach_a_service() {
+    let (server, testnet) = (start_echo_server(), Testnet::start(&["--relays=12"]));
+    let (network_file, directory) = (testnet.write_network_file(), testnet.directory.path());
+    let run_test = async {
+        let host = ClientCore::bootstrap(&network_file, directory.join("host")).await;
+        let visitor = ClientCore::bootstrap(&network_file, directory.join("visitor")).await;
+        let (host, visitor) = (host.unwrap(), visitor.unwrap());
+        assert!(visitor.is_ready());
+        let duplicate = ClientCore::bootstrap(&network_file, directory.join("host")).await;
+        assert!(matches!(duplicate, Err(ClientError::Storage(_))));
+
+        let service = host.serve(ServiceOptions {
+            key: ServiceKey::generate(),
+            name: None,
+            ports: [(7, server)].into(),
+            authorized_clients: None,
+        });
+        let service = service.unwrap();
+        service.wait_until_published().await;
+        let (name, options) = (service.get_name().to_string(), StreamOptions::default());
+        let mut stream = visitor.connect(&name, 7, &options).await.unwrap();
+        stream.write_u8(42).await.unwrap();
+        assert_eq!(stream.read_u8().await.unwrap(), 42);
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    (runtime.block_on(async { timeout(TIMEOUT, run_test).await })).unwrap();
+}
+
+#[tokio::test]
+async fn bootstrap_reports_a_bad_network_file_and_a_silent_authority() {
+    let directory = tempfile::tempdir().unwrap();
+    let [network_file, data_directory] =
+        ["network.toml", "data"].map(|name| directory.path().join(name));
+    let result = ClientCore::bootstrap(&network_file, &data_directory).await;
+    assert!(matches!(result, Err(ClientError::Config(_))));
+
+    let authority = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = authority.local_addr().unwrap();
+    let identity = finchway_protocol::identity::IdentityKey::generate().get_identity();
+    let text = format!("authorities = [{{ address = '{address}', identity = '{identity}' }}]");
+    std::fs::write(&network_file, text).unwrap();
+    let settings = ClientSettings::from_network_file(&network_file).unwrap();
+    let result =
+        ClientCore::bootstrap_with(&settings, &data_directory, Duration::from_millis(200)).await;
+    let Err(ClientError::BootstrapTimeout { problem, .. }) = result else {
+        panic!("expected a timeout");
+    };
+    assert_contains(&problem, "no directory");
 }

@@ -74,6 +74,17 @@ impl Testnet {
         self.list_nodes().find(|node| node.name == name).unwrap()
     }
 
+    /// Returns the path of the file.
+    pub fn write_network_file(&self) -> std::path::PathBuf {
+        let path = self.directory.path().join("shared-network.toml");
+        let mut command = create_command(FINCHWAY);
+        command
+            .args(["network", "show", "--config"])
+            .arg(&self.manifest.clients[0].config);
+        fs::write(&path, command.read_output()).unwrap();
+        path
+    }
+
     pub fn get_proxy_address(&self) -> SocketAddr {
         self.manifest.clients[0].socks_address.unwrap()
     }

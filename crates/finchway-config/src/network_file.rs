@@ -2,15 +2,14 @@
 
 use std::path::Path;
 
-use finchway_config::{ConfigError, ConfigFile};
 use finchway_directory::{AuthorityAddress, AuthoritySignature, DirectorySettings, Successor};
 use finchway_protocol::identity::Identity;
 use serde::{Deserialize, Serialize};
 use serde_aux::serde_introspection::serde_introspect;
 
-use super::sections::{
-    check_authority_addresses, check_authority_hosts, deserialize_authorities,
-    locate_invalid_setting,
+use crate::{
+    ConfigError, ConfigFile, check_authority_addresses, check_authority_hosts,
+    deserialize_authorities, locate_invalid_setting,
 };
 
 const FORMAT_VERSION: u32 = 1;
@@ -38,6 +37,12 @@ impl NetworkFile {
         check_authority_addresses(&file, &draft.authorities)?;
         check_authority_hosts(&file, &draft.authorities, allows_private_addresses)?;
         Ok(draft)
+    }
+
+    /// For a node without a configuration file. A network on loopback can only be a testing network.
+    pub fn is_testing_network(path: &Path) -> Result<bool, ConfigError> {
+        let authorities = Self::parse(&ConfigFile::read(path)?)?.authorities;
+        Ok((authorities.iter()).all(|authority| authority.address.ip().is_loopback()))
     }
 
     pub fn load_settings(
