@@ -29,6 +29,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 ## Downlink and flow control
 
 - [window-leases](window-leases.md): A first flight for every server, and further bytes as leases of one budget.
+- [window-restoration](window-restoration.md): Announcing a window to a silent server, and withdrawing only in surges of downloads.
 - [window-helper](window-helper.md): The privileged process that withdraws a window.
 - [bandwidth-controller](bandwidth-controller.md): One downlink controller for all workers, and limits that rise again.
 - [ingress](ingress.md): Announced rates and servers' windows.

@@ -129,6 +129,5 @@ The test of a lost window update went with its mechanism. `failover-no-fault:los
 
 ## Open
 
-- Linux has no call that sends a window update from an empty buffer. So a withdrawn window stays narrow until its server has answered, and long polls that were sent in a surge can be cut.
-- Since Linux 7.1, shrinking a buffer lowers `rcv_ssthresh`, and only arriving data raises it. By reading, a request then cannot restore a first flight. The helper could do that with `TCP_REPAIR_WINDOW`.
+- Withdrawn and narrowed windows cut late replies. [Window restoration](window-restoration.md) ended that.
 - The rules were not switched off one by one after the last repairs, and the CPU time of a busy exit was not measured.

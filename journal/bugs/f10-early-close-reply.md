@@ -206,3 +206,8 @@ Without load, a flight now counts for at most what it takes on an unmeasured lin
 
 Every connection now starts with a first flight, and only a surge withdraws it: see [window leases](../window-leases.md), which has the measurements.
 The tests above went with the rules that they covered. `simultaneous_replies_fit_their_windows_with_the_privilege` and its twin without the privilege check a real exit.
+
+## Late replies
+
+The new mechanism still cut long polls that were sent together (115 of 120, plain TCP none), and replies that were pushed after a download on a full line (30 of 30, plain TCP 2).
+Nothing could announce a larger window to a silent server. [Window restoration](../window-restoration.md) has the repair, and what remains.

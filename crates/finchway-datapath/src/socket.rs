@@ -39,6 +39,10 @@ pub trait SocketIo: Debug + Send + Sync {
     fn count_unread_bytes(&self) -> usize;
     /// Returns the part of the receive buffer that is in use, which includes the kernel's overhead.
     fn count_receive_memory(&self) -> usize;
+    /// Returns `rcv_ssthresh`, the largest window that the kernel announces before more data arrives.
+    fn read_window_threshold(&self) -> usize {
+        usize::MAX
+    }
     /// Returns the written bytes, and the FIN, that the peer has not acknowledged, sent or not.
     fn count_unacknowledged_bytes(&self) -> io::Result<usize>;
     /// Returns whether no ACK has followed the latest keepalive or window probe. A reset is no ACK.
@@ -54,13 +58,19 @@ pub trait SocketIo: Debug + Send + Sync {
     fn start_window_withdrawal(&self, _window_bytes: usize) -> bool {
         false
     }
-    /// While this is true, `read`, `peek` and `write` fail with `WouldBlock` even if there are unread
-    /// bytes, the socket counts as connected, and a close is deferred.
-    fn is_withdrawing_window(&self) -> bool {
+    /// Starts to announce a window of at least `window_bytes`, which the buffer must admit, and returns
+    /// whether it has started. It ends as a withdrawal does.
+    fn start_window_restoration(&self, _window_bytes: usize) -> bool {
         false
     }
-    /// Returns whether the latest withdrawal has ended, and is known to have succeeded.
-    fn has_withdrawn_window(&self) -> bool {
+    /// Returns whether a withdrawal or a restoration is running.
+    /// While this is true, `read`, `peek` and `write` fail with `WouldBlock` even if there are unread
+    /// bytes, the socket counts as connected, and a close is deferred.
+    fn is_changing_window(&self) -> bool {
+        false
+    }
+    /// Returns whether the latest withdrawal or restoration has ended, and is known to have succeeded.
+    fn has_changed_window(&self) -> bool {
         false
     }
 }

@@ -106,7 +106,7 @@ fn wait_until_full(socket: &LinuxSocket, buffer: &mut ReceiveBuffer) {
 /// Empties `buffer` so that its window opens by `byte_count`, and returns the bytes that then arrive.
 fn open_window(socket: &LinuxSocket, buffer: &mut ReceiveBuffer, byte_count: usize) -> usize {
     buffer.prepare_opening(socket, byte_count, false).unwrap();
-    let mut output = vec![0; buffer.get_unread_bytes()];
+    let mut output = vec![0; buffer.compute_read_length(usize::MAX)];
     buffer.read_bytes(socket, &mut output, false).unwrap();
     wait_until_full(socket, buffer);
     buffer.get_unread_bytes()
@@ -130,12 +130,45 @@ async fn a_read_opens_the_window_by_about_the_requested_bytes() {
     for size in [43_440, 4344, 1448, 14_480] {
         // The first bytes may still belong to the previous window.
         let byte_counts = [(); 10].map(|()| open_window(&socket, &mut buffer, size));
-        let expected = size / 2..=2 * size + 1448;
+        // Without the privilege, the retained bytes set a least window, which is below a first flight.
+        let expected = size / 2..=(2 * size + 1448).max(14_400);
         assert!(
             expected.contains(&byte_counts[9]),
             "{size}: {byte_counts:?}"
         );
     }
+}
+
+/// Since Linux 7.1, a buffer that has shrunk could not announce that window again.
+#[tokio::test]
+async fn a_window_that_was_narrowed_without_the_privilege_is_restored_and_no_byte_is_repeated() {
+    let (socket, mut server) = connect_pair(InitialWindow::FirstFlight).await;
+    let mut buffer = ReceiveBuffer::default();
+    buffer.take_control(&socket).unwrap();
+    let expected = Vec::from_iter((0..200_000).map(|index| (index % 251) as u8));
+    let payload = expected.clone();
+    let writer = thread::spawn(move || server.write_all(&payload).map(|()| server));
+    let mut received = Vec::<u8>::new();
+    while received.len() < expected.len() {
+        wait_until(|| buffer.count_arrivals(&socket) > 0);
+        thread::sleep(Duration::from_millis(2));
+        buffer.count_arrivals(&socket);
+        buffer.prepare_opening(&socket, 1448, false).unwrap();
+        let mut output = vec![0; buffer.compute_read_length(usize::MAX)];
+        received.extend(
+            buffer
+                .read_bytes(&socket, &mut output, false)
+                .unwrap()
+                .unwrap(),
+        );
+    }
+    assert!(received == expected);
+    let server = writer.join().unwrap().unwrap();
+    let read_window = || read_tcp_info(&server).unwrap().peer_window_bytes;
+    assert!(buffer.needs_restoration() && read_window() < 14_480);
+    buffer.restore_window(&socket).unwrap();
+    wait_until(|| read_window() >= 14_480);
+    assert_eq!(socket.count_unread_bytes(), 0);
 }
 
 /// The kernel would drop the next segment, and its server would wait for a retransmission timeout.

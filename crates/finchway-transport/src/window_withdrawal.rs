@@ -1,4 +1,4 @@
-//! Takes back the part of a receive window that an exit has advertised to a server.
+//! Takes back the part of a receive window that an exit has advertised to a server, and restores it.
 //!
 //! Linux allows that only in repair mode, which needs `CAP_NET_ADMIN`. In that mode a socket can be
 //! neither read nor written, and closes without a FIN or a reset. So the worker lends the socket to a
@@ -9,7 +9,9 @@
 //! | `socket` | The socket that the engine sees, which is blocked while it is lent |
 //! | `helper` | The privileged process, and the exit's side of a call to it |
 //! | `repair` | The privileged system calls |
+//! | `challenge` | Announces a restored window |
 
+mod challenge;
 mod helper;
 mod repair;
 mod socket;
@@ -31,13 +33,14 @@ use std::{
 use finchway_datapath::Socket;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use socket2::SockRef;
+use socket2::{Domain, SockRef};
 
 pub use self::helper::serve_calls;
 use self::{
+    challenge::{ChallengeOutcome, create_challenger, send_challenge},
     helper::HelperCall,
-    repair::{UNCHANGED_WINDOW, check_capability, create_probe_socket, lower_window},
-    socket::{LendableSocket, Withdrawal},
+    repair::{UNCHANGED_WINDOW, change_window},
+    socket::{LendableSocket, WindowChange},
 };
 use crate::tcp_info::is_in_repair_mode;
 
@@ -47,6 +50,12 @@ pub const HELPER_PATH: &str = "/run/finchway-window-helper.sock";
 /// A call takes about 0.1 ms. After this wait for the helper, or for earlier calls, a request is
 /// written without a withdrawal. It is the delay that P3 allows a relay to add.
 const CALL_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// A challenge's SYN that has not arrived after this time has been dropped.
+const CHALLENGE_TIMEOUT: Duration = Duration::from_millis(20);
+
+const DROPPED_CHALLENGE_ERROR: &str = "a SYN with a server's source address was dropped on loopback; \
+    let the firewall accept all packets on lo before it drops invalid ones, and restart the exit";
 
 /// How often an idle exit finds out whether its helper has stopped or returned.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -62,7 +71,7 @@ pub enum WindowPrivilege {
 
 impl WindowPrivilege {
     pub(crate) fn select_source() -> Self {
-        match check_capability() {
+        match run_probe(|socket, challenger| change_window(socket, 0, Some(challenger))) {
             Ok(()) => Self::OwnCapability,
             Err(_) => Self::Helper(HELPER_PATH.into()),
         }
@@ -81,7 +90,7 @@ pub struct WithdrawalStatus {
 /// wrapped socket are dropped.
 #[derive(Clone, Debug)]
 pub struct WindowWithdrawer {
-    withdrawals: Sender<Withdrawal>,
+    changes: Sender<WindowChange>,
     state: Arc<SharedState>,
 }
 
@@ -89,33 +98,35 @@ pub struct WindowWithdrawer {
 struct SharedState {
     privilege: WindowPrivilege,
     is_available: AtomicBool,
+    /// The latest restoration did not reach its socket, so no further window may be narrowed.
+    has_dropped_challenge: AtomicBool,
     error: Mutex<Option<String>>,
     withdrawal_count: AtomicU64,
 }
 
 impl WindowWithdrawer {
-    /// `report_return` gets the descriptor of each socket whose withdrawal has ended.
+    /// `report_return` gets the descriptor of each socket whose withdrawal or restoration has ended.
     pub fn start(
         privilege: WindowPrivilege,
         report_return: impl Fn(RawFd) + Send + 'static,
     ) -> io::Result<Self> {
-        let (withdrawals, queue) = mpsc::channel();
+        let (changes, queue) = mpsc::channel();
         let state = Arc::new(SharedState {
             privilege,
             is_available: AtomicBool::new(false),
+            has_dropped_challenge: AtomicBool::new(false),
             error: Mutex::new(None),
             withdrawal_count: AtomicU64::new(0),
         });
         let caller = Caller {
             queue,
             state: state.clone(),
-            probe_socket: create_probe_socket()?,
             report_return: Box::new(report_return),
         };
         thread::Builder::new()
             .name("window-withdrawal".to_owned())
             .spawn(move || caller.serve_queue())?;
-        Ok(Self { withdrawals, state })
+        Ok(Self { changes, state })
     }
 
     /// Returns the engine's view of `socket`, whose window it can withdraw.
@@ -126,7 +137,11 @@ impl WindowWithdrawer {
     pub fn get_status(&self) -> WithdrawalStatus {
         WithdrawalStatus {
             privilege: self.state.privilege.clone(),
-            error: self.state.error.lock().clone(),
+            error: (self.state.error.lock().clone()).or_else(|| {
+                self.state
+                    .has_dropped_challenge()
+                    .then(|| DROPPED_CHALLENGE_ERROR.to_owned())
+            }),
             withdrawal_count: self.state.withdrawal_count.load(Ordering::Relaxed),
         }
     }
@@ -134,13 +149,30 @@ impl WindowWithdrawer {
     fn is_available(&self) -> bool {
         self.state.is_available.load(Ordering::Relaxed)
     }
+
+    fn can_withdraw_windows(&self) -> bool {
+        self.is_available() && !self.state.has_dropped_challenge()
+    }
+}
+
+impl SharedState {
+    fn has_dropped_challenge(&self) -> bool {
+        self.has_dropped_challenge.load(Ordering::Relaxed)
+    }
+}
+
+/// Passes `call` a socket and a challenger without connections, on which it only tests the privilege.
+fn run_probe(
+    call: impl FnOnce(BorrowedFd<'_>, BorrowedFd<'_>) -> io::Result<()>,
+) -> io::Result<()> {
+    let create_socket = || create_challenger(Domain::IPV4);
+    call(create_socket()?.as_fd(), create_socket()?.as_fd())
 }
 
 /// Makes one call at a time, so that a helper that is paused or killed holds up at most one stream.
 struct Caller {
-    queue: Receiver<Withdrawal>,
+    queue: Receiver<WindowChange>,
     state: Arc<SharedState>,
-    probe_socket: socket2::Socket,
     report_return: Box<dyn Fn(RawFd) + Send>,
 }
 
@@ -149,15 +181,16 @@ impl Caller {
         let mut probe_at = Instant::now();
         loop {
             if Instant::now() >= probe_at {
-                self.make_call(self.probe_socket.as_fd(), UNCHANGED_WINDOW);
+                // A lack of descriptors says nothing about the privilege.
+                let _ = run_probe(|socket, challenger| self.make_call(socket, 0, Some(challenger)));
                 probe_at = Instant::now() + PROBE_INTERVAL;
             }
             match self.queue.recv_timeout(probe_at - Instant::now()) {
-                Ok(withdrawal) => {
+                Ok(change) => {
                     let has_succeeded = self.state.is_available.load(Ordering::Relaxed)
-                        && withdrawal.requested_at.elapsed() < CALL_TIMEOUT
-                        && self.withdraw_window(withdrawal.get_socket(), withdrawal.window_bytes);
-                    (self.report_return)(withdrawal.return_socket(has_succeeded));
+                        && change.requested_at.elapsed() < CALL_TIMEOUT
+                        && self.apply_change(&change).is_ok();
+                    (self.report_return)(change.return_socket(has_succeeded));
                 }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
@@ -165,30 +198,69 @@ impl Caller {
         }
     }
 
-    /// Returns whether the helper has confirmed the withdrawal.
-    fn withdraw_window(&self, socket: BorrowedFd<'_>, window_bytes: u32) -> bool {
+    fn apply_change(&self, change: &WindowChange) -> io::Result<()> {
+        let socket = change.get_socket();
+        if !change.is_restoration {
+            self.change_connected_window(change, None)?;
+            self.state.withdrawal_count.fetch_add(1, Ordering::Relaxed);
+            return Ok(());
+        }
+        let challenger = create_challenger(SockRef::from(&socket).domain()?)?;
+        self.change_connected_window(change, Some(challenger.as_fd()))?;
+        // Behind a firewall, each wait would delay the other sockets.
+        let timeout = CHALLENGE_TIMEOUT * u32::from(!self.state.has_dropped_challenge());
+        let outcome = send_challenge(socket, &challenger, timeout)?;
+        let is_dropped = outcome == ChallengeOutcome::Dropped;
+        let was_dropped = (self.state.has_dropped_challenge).swap(is_dropped, Ordering::Relaxed);
+        if is_dropped && !was_dropped {
+            tracing::warn!(
+                "servers' windows can no longer be withdrawn: {DROPPED_CHALLENGE_ERROR}"
+            );
+        }
+        match outcome {
+            ChallengeOutcome::Answered => Ok(()),
+            _ => Err(io::Error::other(format!(
+                "the challenge's outcome is {outcome:?}"
+            ))),
+        }
+    }
+
+    /// Returns only once the socket of `change` is not in repair mode.
+    fn change_connected_window(
+        &self,
+        change: &WindowChange,
+        challenger: Option<BorrowedFd<'_>>,
+    ) -> io::Result<()> {
+        let socket = change.get_socket();
         let reuses_address = SockRef::from(&socket).reuse_address().unwrap_or(false);
-        let has_succeeded = self.make_call(socket, window_bytes);
-        (self.state.withdrawal_count).fetch_add(has_succeeded.into(), Ordering::Relaxed);
+        let result = self.make_call(socket, change.window_bytes, challenger);
         // The helper has died within the call. Its successor gets this socket before any other.
-        while is_in_repair_mode(socket) && !self.make_call(socket, UNCHANGED_WINDOW) {
-            self.cancel_queued_withdrawals();
+        while is_in_repair_mode(socket) && self.make_call(socket, UNCHANGED_WINDOW, None).is_err() {
+            self.cancel_queued_changes();
             thread::sleep(CALL_TIMEOUT);
         }
         // The end of repair mode clears this option.
         let _ = SockRef::from(&socket).set_reuse_address(reuses_address);
-        has_succeeded
+        result
     }
 
-    /// Returns whether the call has succeeded, and only once no other process can use `socket`.
-    fn make_call(&self, socket: BorrowedFd<'_>, window_bytes: u32) -> bool {
+    /// Runs [`change_window`] with the privilege. Returns only once no other process can use `socket`.
+    fn make_call(
+        &self,
+        socket: BorrowedFd<'_>,
+        window_bytes: u32,
+        challenger: Option<BorrowedFd<'_>>,
+    ) -> io::Result<()> {
         let result = match &self.state.privilege {
-            WindowPrivilege::OwnCapability => lower_window(socket, window_bytes),
-            WindowPrivilege::Helper(path) => HelperCall::start(path, socket, window_bytes)
-                .and_then(|call| self.wait_for_result(&call)),
+            WindowPrivilege::OwnCapability => change_window(socket, window_bytes, challenger),
+            WindowPrivilege::Helper(path) => {
+                let sockets = Vec::from_iter([socket].into_iter().chain(challenger));
+                HelperCall::start(path, &sockets, window_bytes)
+                    .and_then(|call| self.wait_for_result(&call))
+            }
         };
         self.record_result(result.as_ref().err());
-        result.is_ok()
+        result
     }
 
     /// A paused helper may still start repair mode at any time, so this has no timeout.
@@ -197,16 +269,16 @@ impl Caller {
             match call.read_result() {
                 Err(error) if error.kind() == ErrorKind::TimedOut => {
                     self.record_result(Some(&error));
-                    self.cancel_queued_withdrawals();
+                    self.cancel_queued_changes();
                 }
                 result => return result,
             }
         }
     }
 
-    fn cancel_queued_withdrawals(&self) {
-        for withdrawal in self.queue.try_iter() {
-            (self.report_return)(withdrawal.return_socket(false));
+    fn cancel_queued_changes(&self) {
+        for change in self.queue.try_iter() {
+            (self.report_return)(change.return_socket(false));
         }
     }
 

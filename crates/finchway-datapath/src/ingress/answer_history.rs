@@ -17,6 +17,10 @@ pub(super) struct AnswerHistory {
     used_fractions: RateMeter,
     /// Sums the seconds for which they were awaited. Its rate is the usual `awaited_count`.
     response_times: RateMeter,
+    /// Counts the answers to windows that were not withdrawn: downloads as 1, and other replies as -1.
+    download_surplus: RateMeter,
+    /// When the request of the latest download left.
+    download_released_at: Option<Instant>,
 }
 
 impl AnswerHistory {
@@ -26,6 +30,8 @@ impl AnswerHistory {
             answer_count: RateMeter::new(HISTORY_TIME_CONSTANT, now),
             used_fractions: RateMeter::new(HISTORY_TIME_CONSTANT, now),
             response_times: RateMeter::new(HISTORY_TIME_CONSTANT, now),
+            download_surplus: RateMeter::new(HISTORY_TIME_CONSTANT, now),
+            download_released_at: None,
         }
     }
 
@@ -40,6 +46,28 @@ impl AnswerHistory {
         self.answer_count.record_amount(1.0, now);
         self.used_fractions.record_amount(fraction, now);
         (self.response_times).record_amount((now - released_at).as_secs_f64(), now);
+    }
+
+    /// Takes an answer that has filled a first flight.
+    pub fn record_download(&mut self, released_at: Instant, now: Instant) {
+        self.download_surplus.record_amount(1.0, now);
+        self.download_released_at = self.download_released_at.max(Some(released_at));
+    }
+
+    /// Takes an answer that has ended or timed out within a first flight, which its window admitted.
+    pub fn record_reply(&mut self, now: Instant) {
+        self.download_surplus.record_amount(-1.0, now);
+    }
+
+    /// Returns whether most recent answers were downloads, one of them to a request that left within
+    /// `max_age` before `time`, or later.
+    pub fn has_downloads(&self, time: Instant, max_age: Duration, now: Instant) -> bool {
+        self.download_surplus.get_sum(now) > 0.0
+            && (self.download_released_at).is_some_and(|released_at| released_at + max_age >= time)
+    }
+
+    pub fn has_awaited_answers(&self) -> bool {
+        self.awaited_count > 0
     }
 
     /// Returns the fraction of its window that the next answer is likely to use. That answer, and those

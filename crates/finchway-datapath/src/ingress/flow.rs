@@ -9,8 +9,8 @@ use super::{
     budget::{WindowBudget, WindowLease},
     flight_timer::FlightTimer,
     receive_buffer::{
-        FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, ReceiveBuffer,
-        WINDOW_UNIT_BYTES,
+        FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, MAX_FIRST_ANSWER_BYTES, MAX_WINDOW_BYTES,
+        MIN_WINDOW_BYTES, ReceiveBuffer, WINDOW_UNIT_BYTES,
     },
     refill_timer::RefillTimer,
     stream_input::STARVED_BYTES,
@@ -68,9 +68,12 @@ pub(super) struct ServerFlow {
     pub narrowed_bytes: Option<usize>,
     /// The bytes that have arrived since the latest request.
     pub answer_bytes: usize,
-    /// The unread bytes wait for `idle_at`. If they end the answer, only their read can announce a first
-    /// window again.
-    pub awaits_restoration: bool,
+    /// The answer is below one segment. That leaves a narrowed window full, but needs no turn.
+    pub has_short_answer: bool,
+    /// When a narrowed window is restored, unless more arrives.
+    pub restore_at: Option<Instant>,
+    /// The value of `answer_bytes` when the client last sent data.
+    pub request_offset: usize,
     pub needs_ack: bool,
     /// The server has waited for the latest turn, and nothing has arrived since.
     pub has_waited: bool,
@@ -107,7 +110,9 @@ impl ServerFlow {
             grant_bytes: None,
             narrowed_bytes: None,
             answer_bytes: 0,
-            awaits_restoration: false,
+            has_short_answer: false,
+            restore_at: None,
+            request_offset: 0,
             needs_ack: false,
             has_waited: false,
             memory_limit_bytes: FIRST_WINDOW_BYTES,
@@ -131,7 +136,7 @@ impl ServerFlow {
 
     /// Returns the time after which a server that has not used its window has nothing to send.
     pub fn get_idle_timeout(&self) -> Duration {
-        if matches!(self.state, FlowState::AwaitingResponse { .. }) || self.awaits_restoration {
+        if matches!(self.state, FlowState::AwaitingResponse { .. }) {
             self.refills.get_min_rtt() + RESPONSE_TIMEOUT
         } else {
             self.refills.get_timeout()
@@ -160,24 +165,25 @@ impl ServerFlow {
             && buffer.get_unread_bytes() < FIRST_FLIGHT_BYTES
     }
 
-    /// Call after an arrival. A transfer that is blocked can look finished, and restoring the windows of
-    /// many would overflow the downlink. So if that `is_loaded`, only an answer below a segment counts.
-    pub fn detect_end_of_narrowed_answer(&mut self, buffer: &ReceiveBuffer, is_loaded: bool) {
-        self.awaits_restoration = buffer.is_narrowed()
-            && self.has_short_segment
-            && (self.answer_bytes < self.segment_bytes
-                || (!is_loaded && buffer.has_unused_window()));
+    /// Call when the client sends data. Returns whether that may be a request which follows the end of a
+    /// narrowed answer. The frequent writes of a duplex transfer must not each widen its window.
+    pub fn record_request(&mut self, buffer: &ReceiveBuffer) -> bool {
+        let request_offset = std::mem::replace(&mut self.request_offset, self.answer_bytes);
+        buffer.needs_restoration()
+            && buffer.get_pending_bytes() == 0
+            && self.answer_bytes > request_offset
+            && (request_offset == 0 || self.answer_bytes - request_offset >= MAX_FIRST_ANSWER_BYTES)
     }
 
     /// Returns whether the server is idle if it sends nothing more until `idle_at`.
     pub fn may_be_idle(&self, buffer: &ReceiveBuffer) -> bool {
-        self.awaits_restoration || (self.has_short_segment && !buffer.is_full())
+        self.has_short_answer || (self.has_short_segment && !buffer.is_full())
     }
 
     /// Starts the next answer, for which the request advertises `window_bytes`.
     pub fn start_answer(&mut self, window_bytes: usize) {
         self.window.set_size(window_bytes);
-        self.awaits_restoration = false;
+        (self.has_short_answer, self.request_offset) = (false, 0);
         // The server may have had nothing to send before this request.
         self.refills.cancel_sample();
         (self.answer_bytes, self.has_short_segment) = (0, true);
@@ -198,12 +204,15 @@ impl ServerFlow {
         self.window.record_arrival(byte_count, backlog_bytes, now);
         self.has_short_segment = !byte_count.is_multiple_of(self.segment_bytes);
         self.answer_bytes = self.answer_bytes.saturating_add(byte_count);
+        self.has_short_answer = buffer.is_narrowed() && self.answer_bytes < self.segment_bytes;
+        self.restore_at = None;
         self.max_arrival_bytes = self.max_arrival_bytes.max(byte_count);
         self.active_at = Some(now);
         // Without an ACK, a server that has filled its window sends a loss probe, and Nagle's algorithm
         // holds back the rest of a message.
-        self.needs_ack |=
-            buffer.is_full() || (self.has_short_segment && backlog_bytes < STARVED_BYTES);
+        self.needs_ack |= buffer.is_full()
+            || (self.has_short_segment
+                && (backlog_bytes < STARVED_BYTES || buffer.needs_ack_to_widen()));
     }
 
     /// Returns whether the circuit has taken enough for the window to open by `step_bytes`, or needs data.

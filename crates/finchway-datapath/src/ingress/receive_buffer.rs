@@ -4,8 +4,11 @@
 //! against autotuning, and the data path sizes it. This module has all that depends on how Linux does
 //! that. Its two units are *bytes* of payload, and the *memory* that Linux charges for them.
 
+mod restoration;
+
 use std::io;
 
+use self::restoration::Shrinkage;
 use super::SEGMENT_PAYLOAD_BYTES;
 use crate::socket::{SocketIo, SocketOption};
 
@@ -80,7 +83,7 @@ impl InitialWindow {
 pub struct ReceiveBuffer {
     /// The kernel's `sk_rcvbuf`, or 0 while the kernel sizes the buffer.
     total_memory: usize,
-    /// The part of `total_memory` that the unread bytes take.
+    /// The part of `total_memory` that the retained and the unread bytes take.
     used_memory: usize,
     /// The window that the kernel advertises per byte of free memory.
     window_ratio: f64,
@@ -93,6 +96,13 @@ pub struct ReceiveBuffer {
     unread_bytes: usize,
     /// The first part of `unread_bytes`, which has been passed on.
     peeked_bytes: usize,
+    /// The bytes before `unread_bytes`, which stay in the socket only to narrow the window.
+    retained_bytes: usize,
+    retained_memory: usize,
+    /// The window that the next read opens by retaining its bytes.
+    retaining_window_bytes: Option<usize>,
+    shrinkage: Shrinkage,
+    needs_ack_after_read: bool,
 }
 
 impl Default for ReceiveBuffer {
@@ -106,6 +116,11 @@ impl Default for ReceiveBuffer {
             is_size_fixed: false,
             unread_bytes: 0,
             peeked_bytes: 0,
+            retained_bytes: 0,
+            retained_memory: 0,
+            retaining_window_bytes: None,
+            shrinkage: Shrinkage::Absent,
+            needs_ack_after_read: false,
         }
     }
 }
@@ -140,6 +155,16 @@ impl ReceiveBuffer {
         self.unread_bytes
     }
 
+    pub fn get_retained_bytes(&self) -> usize {
+        self.retained_bytes
+    }
+
+    /// Returns the length of a read or a peek that passes on up to `new_bytes`.
+    pub fn compute_read_length(&self, new_bytes: usize) -> usize {
+        let length = self.unread_bytes - self.get_pending_bytes().saturating_sub(new_bytes);
+        length + usize::from(length > 0) * self.retained_bytes
+    }
+
     /// Returns the unread bytes that no peek has passed on.
     pub fn get_pending_bytes(&self) -> usize {
         self.unread_bytes - self.peeked_bytes
@@ -152,18 +177,12 @@ impl ReceiveBuffer {
 
     /// Returns whether the unread bytes may have ended only because the advertised window did.
     pub fn has_reached_edge(&self) -> bool {
-        self.is_full()
-            || self.unread_bytes + SEGMENT_PAYLOAD_BYTES > self.to_window_bytes(self.total_memory)
+        self.is_full() || self.unread_bytes + SEGMENT_PAYLOAD_BYTES > self.get_capacity_bytes()
     }
 
-    /// Returns whether the empty buffer would admit less than a first flight.
+    /// Returns whether the latest opening admits less than a first flight.
     pub fn is_narrowed(&self) -> bool {
-        self.to_window_bytes(self.total_memory) < FIRST_FLIGHT_BYTES
-    }
-
-    /// Returns whether the peer has left some of the advertised window unused.
-    pub fn has_unused_window(&self) -> bool {
-        self.unread_bytes + WINDOW_UNIT_BYTES < self.to_window_bytes(self.total_memory)
+        self.get_capacity_bytes() < FIRST_FLIGHT_BYTES
     }
 
     /// Returns the most that the peer can send without a read: its segments may have no overhead, and
@@ -194,9 +213,9 @@ impl ReceiveBuffer {
         new_bytes
     }
 
-    /// Takes the total of the unread bytes, and returns how many of them are new.
+    /// Takes the total of the socket's bytes, and returns how many of them are new.
     pub fn record_unread_bytes(&mut self, unread_bytes: usize) -> usize {
-        let new_bytes = unread_bytes.saturating_sub(self.unread_bytes);
+        let new_bytes = unread_bytes.saturating_sub(self.retained_bytes + self.unread_bytes);
         self.unread_bytes += new_bytes;
         new_bytes
     }
@@ -213,14 +232,35 @@ impl ReceiveBuffer {
         is_arriving: bool,
     ) -> io::Result<usize> {
         let open_bytes = self.get_open_bytes();
-        let window_bytes = open_bytes + byte_count;
         // The free memory of a full buffer is too little to be used, but not once more is added.
         let (kept_memory, spent_memory) = if self.is_full() {
             (0, self.total_memory)
         } else {
             (self.get_free_memory(), self.used_memory)
         };
+        let spent_memory = spent_memory.saturating_sub(self.retained_memory);
         let payload_ratio = self.unread_bytes as f64 / spent_memory.max(1) as f64;
+        let free_memory =
+            self.prepare_restorable_window(socket, open_bytes + byte_count, is_arriving)?;
+        // See `narrow_window` and `needs_ack_to_widen`.
+        if !is_arriving || open_bytes + byte_count < FIRST_FLIGHT_BYTES {
+            socket.set_option(SocketOption::DelayedAck)?;
+        }
+        let new_memory = free_memory.saturating_sub(kept_memory);
+        Ok((new_memory as f64 * payload_ratio.max(self.window_ratio).min(1.0)) as usize)
+    }
+
+    /// Sizes the buffer so that it has a window of `window_bytes` once it is empty.
+    fn resize_for_read(
+        &mut self,
+        socket: &dyn SocketIo,
+        window_bytes: usize,
+        is_arriving: bool,
+    ) -> io::Result<()> {
+        let min_memory = match window_bytes {
+            ..FIRST_WINDOW_BYTES => MIN_MEMORY,
+            _ => self.to_memory(FIRST_WINDOW_BYTES),
+        };
         let capacity_bytes = self.to_window_bytes(self.total_memory);
         let mut needs_growth = window_bytes > capacity_bytes + WINDOW_UNIT_BYTES;
         if window_bytes + WINDOW_UNIT_BYTES < capacity_bytes || !self.is_ratio_known {
@@ -233,9 +273,9 @@ impl ReceiveBuffer {
             };
             let memory = ((window_bytes as f64 / ratio) as usize)
                 // This exceeds the free memory by that of out-of-order segments, which no read frees.
-                .max(self.total_memory.saturating_sub(self.unread_bytes))
+                .max((self.total_memory).saturating_sub(self.retained_memory + self.unread_bytes))
                 .max(self.compute_min_memory(socket, is_arriving))
-                .max(MIN_MEMORY);
+                .max(min_memory);
             if memory + WINDOW_UNIT_BYTES < self.total_memory {
                 // Linux doubles the value, after it has applied `rmem_max`.
                 socket.set_option(SocketOption::ReceiveBufferSize(memory.div_ceil(2)))?;
@@ -246,20 +286,7 @@ impl ReceiveBuffer {
         if needs_growth {
             self.is_ratio_known |= self.raise_capacity(socket, window_bytes)?;
         }
-        if window_bytes < FIRST_FLIGHT_BYTES {
-            // See `narrow_window`.
-            socket.set_option(SocketOption::DelayedAck)?;
-        }
-        let new_memory = self.total_memory.saturating_sub(kept_memory);
-        Ok((new_memory as f64 * payload_ratio.max(self.window_ratio).min(1.0)) as usize)
-    }
-
-    /// Returns the opening that restores a first window. Linux announces it only if the window doubles.
-    pub fn compute_restoring_bytes(&self) -> usize {
-        match self.get_open_bytes() {
-            FIRST_FLIGHT_BYTES.. => 0,
-            open_bytes => (FIRST_WINDOW_BYTES - open_bytes).max(open_bytes + 2 * WINDOW_UNIT_BYTES),
-        }
+        Ok(())
     }
 
     /// Enlarges a buffer that out-of-order segments have filled. With `tcp_shrink_window`, the kernel
@@ -288,6 +315,11 @@ impl ReceiveBuffer {
         Ok(())
     }
 
+    /// Call when a withdrawal starts. Even one that is reported as failed may have taken effect.
+    pub fn record_withdrawal(&mut self) {
+        self.shrinkage = Shrinkage::Present;
+    }
+
     /// Makes the next segment advertise `window_bytes`. The buffer must be empty, and the kernel must
     /// have forgotten any larger window: see [`SocketIo::start_window_withdrawal`].
     pub fn narrow_window(&mut self, socket: &dyn SocketIo, window_bytes: usize) -> io::Result<()> {
@@ -299,14 +331,24 @@ impl ReceiveBuffer {
         socket.set_option(SocketOption::DelayedAck)
     }
 
+    /// Makes the next read send the pending ACK, which then announces the window of the emptied buffer.
+    pub fn acknowledge_after_read(&mut self) {
+        self.needs_ack_after_read = true;
+    }
+
     /// Reads into `buffer`, and returns the bytes that no peek has returned, or `None` at the end of
-    /// the stream. Unless the peer has closed the stream, `buffer` must not exceed the unread bytes.
+    /// the stream. Unless the peer has closed the stream, `buffer` must not exceed
+    /// [`Self::compute_read_length`].
     pub fn read_bytes<'a>(
         &mut self,
         socket: &dyn SocketIo,
         buffer: &'a mut [u8],
         is_peek: bool,
     ) -> io::Result<Option<&'a [u8]>> {
+        let is_peek = is_peek || self.retaining_window_bytes.is_some();
+        if !is_peek {
+            self.end_retention();
+        }
         // Any read autotunes an unlocked buffer. Between reads, that one absorbs an overflow.
         let needs_lock = self.is_growth_stopped && !self.is_size_fixed && !self.is_controlled();
         if needs_lock {
@@ -320,7 +362,17 @@ impl ReceiveBuffer {
         if needs_lock {
             socket.set_option(SocketOption::ReceiveBufferLock(false))?;
         }
-        Ok(self.record_read(&buffer[..result?], is_peek))
+        let data = self.record_read(&buffer[self.retained_bytes..result?], is_peek);
+        // A socket that rejects these calls has failed, which its next read reports. `data` is still valid.
+        if self.get_pending_bytes() == 0
+            && let Some(window_bytes) = self.retaining_window_bytes.take()
+        {
+            let _ = self.retain_unread_bytes(socket, window_bytes);
+        }
+        if std::mem::take(&mut self.needs_ack_after_read) {
+            let _ = send_pending_ack(socket);
+        }
+        Ok(data)
     }
 
     /// Takes the `data` of a read or a peek. Returns the part that no peek has returned, or `None` at
@@ -355,6 +407,15 @@ impl ReceiveBuffer {
         usize::from(is_arriving || used_memory > self.used_memory) * 2 * used_memory
     }
 
+    /// Returns the window that the latest opening has advertised.
+    fn get_capacity_bytes(&self) -> usize {
+        self.to_window_bytes(self.total_memory.saturating_sub(self.retained_memory))
+    }
+
+    fn to_memory(&self, window_bytes: usize) -> usize {
+        (window_bytes as f64 / self.window_ratio) as usize
+    }
+
     fn to_window_bytes(&self, memory: usize) -> usize {
         (memory as f64 * self.window_ratio).round() as usize
     }
@@ -383,6 +444,12 @@ impl ReceiveBuffer {
         // The handshake and changes of the size lower the clamp.
         socket.set_option(SocketOption::WindowClamp(MAX_WINDOW_BYTES))
     }
+}
+
+/// Also keeps Linux delaying the ACKs that would lower the window: see [`ReceiveBuffer::needs_ack_to_widen`].
+pub(super) fn send_pending_ack(socket: &dyn SocketIo) -> io::Result<()> {
+    socket.set_option(SocketOption::QuickAck)?;
+    socket.set_option(SocketOption::DelayedAck)
 }
 
 #[cfg(test)]

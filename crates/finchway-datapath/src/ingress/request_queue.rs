@@ -1,7 +1,8 @@
 //! Holds the requests of new and idle streams, whose windows are open already. All workers share one queue.
 //!
 //! The requests are a *surge* if their answers cannot each have a first flight and still begin within a
-//! second. Only then does an exit with the privilege withdraw windows. Any other exit lets them wait.
+//! second, and if the first answers have shown that they are downloads. Over plain TCP, those would overflow
+//! the downlink. Only then does an exit with the privilege withdraw windows. Otherwise the requests wait.
 
 use std::{
     collections::VecDeque,
@@ -35,6 +36,9 @@ const MAX_SIMULTANEOUS_COUNT: usize = 4;
 
 /// On a nearly full exit, first requests wait at most this long for the rest of their burst.
 const MAX_BURST_WAIT: Duration = Duration::from_millis(80);
+
+/// A download whose request left this long before the oldest held one belongs to the same burst.
+const MAX_BURST_GAP: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(super) struct HeldRequest {
@@ -90,14 +94,18 @@ impl RequestQueue {
         if !newest.can_withdraw_window {
             return Some(ready_at);
         }
-        if self.compute_window_share(rate, now) < FIRST_FLIGHT_BYTES {
+        let has_downloads = self.has_downloads(now);
+        if has_downloads && self.compute_window_share(rate, now) < FIRST_FLIGHT_BYTES {
             // A surge must end in time even if it has lowered the estimate of the rate.
             let deadline = self.get_surge_start(now).unwrap_or(oldest.held_at) + MAX_DELAY;
             let started_at = self.latest_release.0.max(oldest.held_at);
             let interval = (deadline - started_at) / (self.requests.len() + 1) as u32;
             return Some(ready_at.min(started_at + interval));
         }
-        if newest.is_first && self.compute_spare_duration(rate) < MAX_DELAY / 2 {
+        if newest.is_first
+            && (has_downloads || self.answers.has_awaited_answers())
+            && self.compute_spare_duration(rate) < MAX_DELAY / 2
+        {
             // The burst may yet become a surge, which could not spare the time of a first flight.
             let gap = Duration::from_secs_f64(FIRST_FLIGHT_BYTES as f64 / rate);
             return Some(ready_at.max((newest.held_at + gap).min(oldest.held_at + MAX_BURST_WAIT)));
@@ -142,6 +150,13 @@ impl RequestQueue {
         let flights_per_answer =
             self.answers.predict_fraction(flight_fraction, now) / flight_fraction;
         (held_share.max(ordinary_share) / flights_per_answer) as usize
+    }
+
+    /// Returns whether the answers to the held requests are likely to exceed a first flight. A shorter
+    /// reply must have its whole window, because its server may close with unread input.
+    pub fn has_downloads(&self, now: Instant) -> bool {
+        self.get_surge_start(now).is_some()
+            || (self.answers).has_downloads(now - self.get_longest_wait(now), MAX_BURST_GAP, now)
     }
 
     /// Takes the loss of the privilege. The held requests then keep their windows, and so need room for them.

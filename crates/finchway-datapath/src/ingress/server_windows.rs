@@ -24,14 +24,14 @@ use super::{
     cpu_shortage::CpuShortage,
     downlink::{Budget, Downlink},
     flow::{FlowState, NEAR_ROUND_TRIP, RESPONSE_TIMEOUT, ServerFlow},
-    receive_buffer::{FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, ReceiveBuffer},
+    receive_buffer::{FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, ReceiveBuffer, send_pending_ack},
     refill_timer::MIN_ROUTE_CHANGE,
     request_queue::RequestQueue,
     server_source::ServerSource,
     stream_input::{STARVED_BYTES, StreamInput},
     to_wire_bytes,
 };
-use crate::{SocketIo, SocketOption, table::StreamKey, timer::TIMER_RESOLUTION};
+use crate::{SocketIo, table::StreamKey, timer::TIMER_RESOLUTION};
 
 /// The scheduler's only socket: all streams wait for the same downlink.
 const DOWNLINK: usize = 0;
@@ -43,6 +43,13 @@ const LATE_TURN_WAIT: Duration = Duration::from_millis(500);
 
 /// Below a server's least retransmission timeout.
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_millis(180);
+
+/// How often a restoration that has failed is repeated. Linux answers at most two a second.
+const RESTORATION_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A withdrawn window is restored after this long without an answer. A surge loses segments, whose
+/// servers would each add a first flight to it. Plain TCP overflows the downlink for at least as long.
+const SURGE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Most interactive answers are no larger.
 const SMALL_ANSWER_BYTES: usize = 3 * SEGMENT_PAYLOAD_BYTES;
@@ -128,11 +135,15 @@ impl ServerWindows {
     ) -> Box<ServerFlow> {
         self.requests.lock().stream_count += 1;
         let id = self.turns.add_flow(DOWNLINK, FlowClass::Destination, key);
-        Box::new(ServerFlow::new(key, id, sample, now))
+        let mut flow = Box::new(ServerFlow::new(key, id, sample, now));
+        // The stream may come from another worker, with a narrowed window.
+        self.schedule_restoration(&mut flow, Duration::ZERO, now);
+        flow
     }
 
     pub fn remove_stream(&mut self, input: &mut StreamInput, now: Instant) {
         if let Some(mut flow) = input.flow.take() {
+            input.end_retention();
             self.finish_answer(&mut flow, now);
             self.budget.return_lease(&mut flow.lease, now);
             self.turns.remove_flow(flow.id);
@@ -168,7 +179,6 @@ impl ServerWindows {
             self.turns.record_hidden_backlog(flow.id, now);
         }
         flow.record_arrival(buffer, byte_count, unsent_bytes, now);
-        flow.detect_end_of_narrowed_answer(buffer, self.budget.is_loaded());
         self.budget.record_arrival(&mut flow.lease, byte_count, now);
         if buffer.is_full() {
             self.budget.return_lease(&mut flow.lease, now);
@@ -177,13 +187,23 @@ impl ServerWindows {
         let has_ended = flow.has_message_ended(buffer);
         // Among many first answers, a large one would delay the first bytes of the others.
         let is_in_surge = is_awaited && self.has_backlog(now);
-        let is_bulk = (buffer.is_full() && !flow.awaits_restoration)
+        let is_bulk = (buffer.is_full() && !flow.has_short_answer)
             || (is_in_surge && !has_ended && flow.answer_bytes > SMALL_ANSWER_BYTES);
         let source = if is_bulk { BACKLOGGED } else { Source::Local };
         (self.turns).record_arrival(flow.id, byte_count, source, now);
         if is_in_surge && is_bulk && !self.turns.is_scheduled(flow.id) {
             // Its first window has served it, so its turn must not pass those of running transfers.
             (self.turns).record_service(flow.id, 0, Backlog::Blocked, now);
+        }
+        if let FlowState::AwaitingResponse {
+            released_at,
+            window_bytes,
+        } = flow.state
+            && window_bytes >= FIRST_FLIGHT_BYTES
+            && (flow.answer_bytes - byte_count..flow.answer_bytes)
+                .contains(&(FIRST_FLIGHT_BYTES - 1))
+        {
+            (self.requests.lock().answers).record_download(released_at, now);
         }
         if has_ended || buffer.has_reached_edge() {
             self.finish_answer(flow, now);
@@ -278,7 +298,7 @@ impl ServerWindows {
         let (Some(flow), buffer) = (&mut input.flow, &mut input.buffer) else {
             return Ok(None);
         };
-        if socket.is_withdrawing_window() {
+        if socket.is_changing_window() {
             return Ok(None);
         }
         self.check_for_loss(flow, buffer, socket, now)?;
@@ -290,6 +310,14 @@ impl ServerWindows {
                 // The rest of its answer needs no turn.
                 self.turns.record_service(flow.id, 0, Backlog::Empty, now);
             }
+        }
+        if flow.restore_at.take_if(|time| *time <= now).is_some()
+            && buffer.needs_restoration()
+            && buffer.get_unread_bytes() == 0
+        {
+            flow.refills.cancel_sample();
+            buffer.restore_window(socket)?;
+            self.schedule_restoration(flow, RESTORATION_INTERVAL, now);
         }
         if let Some(grant_bytes) = flow.grant_bytes.take() {
             (input.backlog_target).record_turn(flow.is_refilling(buffer, unsent_bytes), now);
@@ -306,26 +334,28 @@ impl ServerWindows {
         {
             return Ok(None);
         }
-        if mem::take(&mut flow.needs_ack) {
-            socket.set_option(SocketOption::QuickAck)?;
-        }
-        if unsent_bytes < FIRST_WINDOW_BYTES && buffer.get_unread_bytes() > 0 {
-            if self.is_low_rate_message(flow, buffer, now) {
-                (self.turns).record_service(
-                    flow.id,
-                    buffer.get_unread_bytes(),
-                    Backlog::Empty,
-                    now,
-                );
-                flow.read_at = None;
-                return Ok(Some(ReadKind::Turn));
-            } else if flow.state == FlowState::Idle {
-                let is_restored =
-                    mem::take(&mut flow.awaits_restoration) || !self.budget.is_loaded();
-                let byte_count = usize::from(is_restored) * buffer.compute_restoring_bytes();
-                buffer.prepare_opening(socket, byte_count, flow.is_near())?;
-                return Ok(Some(ReadKind::Turn));
+        let has_room = unsent_bytes < FIRST_WINDOW_BYTES && buffer.get_unread_bytes() > 0;
+        if has_room && self.is_low_rate_message(flow, buffer, now) {
+            (self.turns).record_service(flow.id, buffer.get_unread_bytes(), Backlog::Empty, now);
+            flow.read_at = None;
+            if mem::take(&mut flow.needs_ack) {
+                buffer.acknowledge_after_read();
             }
+            self.await_silence(flow, buffer, now);
+            return Ok(Some(ReadKind::Turn));
+        }
+        if mem::take(&mut flow.needs_ack) {
+            if flow.has_message_ended(buffer) && buffer.needs_ack_to_widen() {
+                buffer.widen_window(socket, FIRST_WINDOW_BYTES)?;
+            }
+            send_pending_ack(socket)?;
+        }
+        if has_room && flow.state == FlowState::Idle {
+            let byte_count = usize::from(!self.budget.is_loaded())
+                * FIRST_WINDOW_BYTES.saturating_sub(buffer.get_open_bytes());
+            buffer.prepare_opening(socket, byte_count, flow.is_near())?;
+            self.await_silence(flow, buffer, now);
+            return Ok(Some(ReadKind::Turn));
         }
         // Single segments fill no cell.
         let is_incomplete = flow.read_at.is_some_and(|time| time > now)
@@ -358,6 +388,26 @@ impl ServerWindows {
             Lessee::Turn
         };
         self.budget.compute_ready_time(lessee, now)
+    }
+
+    /// Call when a window opens. If it is narrowed, and the server does not use it, it is restored.
+    fn await_silence(&mut self, flow: &mut ServerFlow, buffer: &ReceiveBuffer, now: Instant) {
+        if buffer.needs_restoration() {
+            let timeout = match flow.state {
+                FlowState::AwaitingResponse { window_bytes, .. }
+                    if window_bytes < FIRST_FLIGHT_BYTES =>
+                {
+                    SURGE_RESPONSE_TIMEOUT
+                }
+                _ => RESPONSE_TIMEOUT,
+            };
+            self.schedule_restoration(flow, flow.refills.get_min_rtt() + timeout, now);
+        }
+    }
+
+    fn schedule_restoration(&mut self, flow: &mut ServerFlow, delay: Duration, now: Instant) {
+        flow.restore_at = Some(now + delay);
+        self.timers.push(Reverse((now + delay, flow.key)));
     }
 
     /// Keeps the window of a silent server open for a retransmission, if it may have been sending.
@@ -403,7 +453,7 @@ impl ServerWindows {
         let step_bytes = self.budget.get_step_bytes();
         if self.turns.is_scheduled(flow.id)
             || flow.state == FlowState::Idle
-            || flow.awaits_restoration
+            || flow.has_short_answer
             || self.is_low_rate_message(flow, buffer, now)
             || !flow.needs_turn(buffer, unsent_bytes, step_bytes, now)
         {
@@ -452,6 +502,7 @@ impl ServerWindows {
         let grant_bytes = buffer.prepare_opening(socket, grant_bytes, is_arriving)?;
         (self.budget).extend_lease(&mut flow.lease, grant_bytes, Some(Lessee::Turn), now);
         flow.flights.record_turn(open_bytes, now);
+        self.await_silence(flow, buffer, now);
         if was_full {
             // Behind a queue per flow, only the second segment waits.
             let sample_bytes = (grant_bytes / 4).min(SEGMENT_PAYLOAD_BYTES + 1);
@@ -459,7 +510,7 @@ impl ServerWindows {
         } else {
             flow.refills.cancel_sample();
         }
-        (flow.read_at, flow.needs_ack, flow.awaits_restoration) = (None, false, false);
+        (flow.read_at, flow.needs_ack, flow.has_short_answer) = (None, false, false);
         flow.idle_at = now + flow.get_idle_timeout();
         if flow.may_be_idle(buffer) || flow.state != FlowState::Receiving {
             self.timers.push(Reverse((flow.idle_at, flow.key)));

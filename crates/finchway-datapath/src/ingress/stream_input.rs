@@ -70,14 +70,16 @@ impl StreamInput {
             .is_some_and(|window_bytes| self.buffer.narrow_window(socket, window_bytes).is_ok())
     }
 
-    /// Call after a write, which makes Linux delay its ACKs if it follows an arrival. A near server
-    /// needs them to exceed its congestion window before it closes.
-    pub fn request_quick_acks(&self, io: &dyn StreamIo) {
-        let Some(socket) = io.get_socket() else {
-            return;
-        };
-        if (self.flow.as_ref()).is_some_and(|flow| flow.expects_burst()) {
-            let _ = socket.set_option(SocketOption::QuickAck);
+    /// Call after a write. A near server needs prompt ACKs to exceed its congestion window before it
+    /// closes. For any other, see [`ReceiveBuffer::needs_ack_to_widen`].
+    pub fn select_ack_mode(&self, io: &dyn StreamIo) {
+        if let (Some(socket), Some(flow)) = (io.get_socket(), &self.flow)
+            && flow.answer_bytes == 0
+        {
+            let _ = socket.set_option(match flow.is_near() {
+                true => SocketOption::QuickAck,
+                false => SocketOption::DelayedAck,
+            });
         }
     }
 
@@ -86,9 +88,21 @@ impl StreamInput {
         self.buffer.get_pending_bytes()
     }
 
+    /// Returns the bytes in the kernel that have been passed on, and only narrow the window.
+    pub fn get_retained_bytes(&self) -> usize {
+        self.buffer.get_retained_bytes()
+    }
+
+    /// Lets the next read take the retained bytes too.
+    pub fn end_retention(&mut self) {
+        self.buffer.end_retention();
+    }
+
     /// Returns what the socket holds, and what its peer may add beyond a first window. Those are overcommitted.
     pub fn get_chargeable_bytes(&self) -> usize {
-        self.buffer.get_unread_bytes() + self.buffer.get_leased_memory()
+        self.buffer.get_retained_bytes()
+            + self.buffer.get_unread_bytes()
+            + self.buffer.get_leased_memory()
     }
 
     pub fn set_memory_pressure(&mut self, pressure: MemoryPressure) {
@@ -182,6 +196,6 @@ impl StreamInput {
 
     /// Returns the length of a read or a peek that passes on up to `new_bytes`.
     pub fn compute_read_length(&self, new_bytes: usize) -> usize {
-        self.buffer.get_unread_bytes() - self.get_pending_bytes().saturating_sub(new_bytes)
+        self.buffer.compute_read_length(new_bytes)
     }
 }

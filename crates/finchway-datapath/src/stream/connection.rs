@@ -100,6 +100,7 @@ impl Connection {
     /// Passes no more input on.
     pub fn finish_reads(&mut self) {
         // Peeked bytes have been passed on, but would turn a close into a reset.
+        self.input.end_retention();
         if let length @ 1.. = self.input.compute_read_length(0) {
             let _ = (self.input).read_bytes(&*self.io, &mut vec![0; length], false);
         }
@@ -225,7 +226,7 @@ impl Connection {
             Ok(written) => {
                 let byte_count = written.unwrap_or(0);
                 self.is_writable = byte_count == front.len() + back.len();
-                self.input.request_quick_acks(&*self.io);
+                self.input.select_ack_mode(&*self.io);
                 byte_count
             }
             Err(error) => {

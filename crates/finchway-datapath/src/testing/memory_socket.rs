@@ -64,7 +64,7 @@ struct End {
     /// What `SO_RCVBUF` reports once an option has changed it. It does not limit `unread`.
     receive_buffer_size: Option<usize>,
     can_withdraw_window: bool,
-    has_withdrawn_window: bool,
+    has_changed_window: bool,
     queue_delay: Duration,
 }
 
@@ -345,14 +345,18 @@ impl SocketIo for MemorySocket {
 
     fn start_window_withdrawal(&self, _window_bytes: usize) -> bool {
         self.access_end(|end, _| {
-            end.has_withdrawn_window = end.can_withdraw_window;
+            end.has_changed_window = end.can_withdraw_window;
             end.has_event |= end.can_withdraw_window;
             end.can_withdraw_window
         })
     }
 
-    fn has_withdrawn_window(&self) -> bool {
-        self.access_end(|end, _| end.has_withdrawn_window)
+    fn start_window_restoration(&self, window_bytes: usize) -> bool {
+        self.start_window_withdrawal(window_bytes)
+    }
+
+    fn has_changed_window(&self) -> bool {
+        self.access_end(|end, _| end.has_changed_window)
     }
 
     fn count_unread_bytes(&self) -> usize {

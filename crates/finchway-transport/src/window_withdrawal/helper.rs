@@ -1,8 +1,9 @@
 //! Both ends of a call to the helper. Each call is one connection to the helper's Unix socket:
 //!
 //! 1. The helper sends [`GREETING`]. So a helper that is paused between calls never gets a socket.
-//! 2. The exit sends the window in bytes, a native `u32`, with the TCP socket as `SCM_RIGHTS`.
-//! 3. The helper closes its copy of that socket, and then sends an `errno`, a native `i32`, or zero.
+//! 2. The exit sends the window in bytes, a native `u32`, with the TCP socket as `SCM_RIGHTS`. For a
+//!    restoration, a challenger follows as a second descriptor.
+//! 3. The helper closes its copies of the sockets, and then sends an `errno`, a native `i32`, or zero.
 
 use std::{
     io::{self, ErrorKind, IoSlice, IoSliceMut, Read, Write},
@@ -21,10 +22,10 @@ use rustix::net::{
 };
 use socket2::{Domain, SockAddr, Socket, Type};
 
-use super::{CALL_TIMEOUT, repair::lower_window};
+use super::{CALL_TIMEOUT, repair::change_window};
 
 /// Names the version of this protocol.
-const GREETING: [u8; 4] = *b"FWH1";
+const GREETING: [u8; 4] = *b"FWH2";
 
 /// How long an exit that is paused within a call can delay another exit's calls.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -42,16 +43,20 @@ pub fn serve_calls(listener: &UnixListener) -> io::Result<()> {
 fn serve_call(mut connection: &UnixStream) -> io::Result<()> {
     connection.set_read_timeout(Some(REQUEST_TIMEOUT))?;
     connection.write_all(&GREETING)?;
-    let (socket, window_bytes) = receive_request(connection)?;
-    let result = lower_window(socket.as_fd(), window_bytes);
+    let (socket, window_bytes, challenger) = receive_request(connection)?;
+    let result = change_window(
+        socket.as_fd(),
+        window_bytes,
+        challenger.as_ref().map(AsFd::as_fd),
+    );
     // Otherwise this copy could delay the exit's FIN or reset.
-    drop(socket);
+    drop((socket, challenger));
     let error_number = result.err().and_then(|error| error.raw_os_error());
     connection.write_all(&error_number.unwrap_or(0).to_ne_bytes())
 }
 
-fn receive_request(connection: &UnixStream) -> io::Result<(OwnedFd, u32)> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+fn receive_request(connection: &UnixStream) -> io::Result<(OwnedFd, u32, Option<OwnedFd>)> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
     let mut control = RecvAncillaryBuffer::new(&mut space);
     let mut request = [0; size_of::<u32>()];
     let slices = &mut [IoSliceMut::new(&mut request)];
@@ -59,12 +64,16 @@ fn receive_request(connection: &UnixStream) -> io::Result<(OwnedFd, u32)> {
     let message = rustix::io::retry_on_intr(|| {
         recvmsg(connection, slices, &mut control, RecvFlags::CMSG_CLOEXEC)
     })?;
-    let socket = control.drain().find_map(|message| match message {
-        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+    let sockets = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut descriptors) => {
+            Some((descriptors.next()?, descriptors.next()))
+        }
         _ => None,
     });
-    match socket {
-        Some(socket) if message.bytes == request.len() => Ok((socket, u32::from_ne_bytes(request))),
+    match sockets {
+        Some((socket, challenger)) if message.bytes == request.len() => {
+            Ok((socket, u32::from_ne_bytes(request), challenger))
+        }
         _ => Err(io::Error::new(
             ErrorKind::InvalidData,
             "expected 4 bytes and a descriptor",
@@ -79,11 +88,15 @@ pub(super) struct HelperCall<'a> {
 }
 
 impl<'a> HelperCall<'a> {
-    /// After a failure, the helper has no copy of `socket`.
-    pub fn start(path: &'a Path, socket: BorrowedFd<'_>, window_bytes: u32) -> io::Result<Self> {
+    /// After a failure, the helper has no copy of `sockets`.
+    pub fn start(
+        path: &'a Path,
+        sockets: &[BorrowedFd<'_>],
+        window_bytes: u32,
+    ) -> io::Result<Self> {
         let connection = connect_helper(path)
             .and_then(|connection| {
-                send_request(&connection, socket, window_bytes).map(|()| connection)
+                send_request(&connection, sockets, window_bytes).map(|()| connection)
             })
             .map_err(|error| describe_error(path, error))?;
         Ok(Self { path, connection })
@@ -119,13 +132,12 @@ fn connect_helper(path: &Path) -> io::Result<UnixStream> {
 
 fn send_request(
     connection: &UnixStream,
-    socket: BorrowedFd<'_>,
+    sockets: &[BorrowedFd<'_>],
     window_bytes: u32,
 ) -> io::Result<()> {
-    let sockets = [socket];
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
     let mut control = SendAncillaryBuffer::new(&mut space);
-    control.push(SendAncillaryMessage::ScmRights(&sockets));
+    control.push(SendAncillaryMessage::ScmRights(sockets));
     let request = window_bytes.to_ne_bytes();
     let slices = [IoSlice::new(&request)];
     sendmsg(connection, &slices, &mut control, SendFlags::NOSIGNAL)?;

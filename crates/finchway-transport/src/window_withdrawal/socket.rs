@@ -1,4 +1,4 @@
-//! A destination's socket, which the worker can lend for the withdrawal of its window.
+//! A destination's socket, which the worker can lend for a change of its window.
 
 use std::{
     io::{self, ErrorKind, IoSlice},
@@ -27,18 +27,19 @@ pub(super) struct LendableSocket {
 struct SharedSocket {
     socket: LinuxSocket,
     is_lent: AtomicBool,
-    /// The result of the latest withdrawal.
+    /// The result of the latest change.
     has_succeeded: AtomicBool,
 }
 
 /// A lent socket. It stays open until it is returned, even if its stream closes.
-pub(super) struct Withdrawal {
+pub(super) struct WindowChange {
     shared: Arc<SharedSocket>,
     pub window_bytes: u32,
+    pub is_restoration: bool,
     pub requested_at: Instant,
 }
 
-impl Withdrawal {
+impl WindowChange {
     pub fn get_socket(&self) -> BorrowedFd<'_> {
         self.shared.socket.0.as_fd()
     }
@@ -61,8 +62,23 @@ impl LendableSocket {
         Self { shared, withdrawer }
     }
 
+    fn start_change(&self, window_bytes: usize, is_restoration: bool) -> bool {
+        if self.is_changing_window() || !self.is_connected() {
+            return false;
+        }
+        self.shared.is_lent.store(true, Ordering::Release);
+        let change = WindowChange {
+            shared: self.shared.clone(),
+            window_bytes: window_bytes.try_into().unwrap_or(UNCHANGED_WINDOW),
+            is_restoration,
+            requested_at: Instant::now(),
+        };
+        (self.withdrawer.changes.send(change)).expect("the thread outlives its senders");
+        true
+    }
+
     fn get_unlent_socket(&self) -> io::Result<&LinuxSocket> {
-        match self.is_withdrawing_window() {
+        match self.is_changing_window() {
             true => Err(ErrorKind::WouldBlock.into()),
             false => Ok(&self.shared.socket),
         }
@@ -71,35 +87,29 @@ impl LendableSocket {
 
 impl SocketIo for LendableSocket {
     fn can_withdraw_window(&self) -> bool {
-        self.withdrawer.is_available() && !self.is_withdrawing_window()
+        self.withdrawer.can_withdraw_windows() && !self.is_changing_window()
     }
 
     fn start_window_withdrawal(&self, window_bytes: usize) -> bool {
-        if !self.can_withdraw_window() || !self.is_connected() {
-            return false;
-        }
-        self.shared.is_lent.store(true, Ordering::Release);
-        let withdrawal = Withdrawal {
-            shared: self.shared.clone(),
-            window_bytes: window_bytes.try_into().unwrap_or(UNCHANGED_WINDOW),
-            requested_at: Instant::now(),
-        };
-        (self.withdrawer.withdrawals.send(withdrawal)).expect("the thread outlives its senders");
-        true
+        self.can_withdraw_window() && self.start_change(window_bytes, false)
     }
 
-    fn is_withdrawing_window(&self) -> bool {
+    fn start_window_restoration(&self, window_bytes: usize) -> bool {
+        self.withdrawer.is_available() && self.start_change(window_bytes, true)
+    }
+
+    fn is_changing_window(&self) -> bool {
         self.shared.is_lent.load(Ordering::Acquire)
     }
 
-    fn has_withdrawn_window(&self) -> bool {
-        !self.is_withdrawing_window() && self.shared.has_succeeded.load(Ordering::Relaxed)
+    fn has_changed_window(&self) -> bool {
+        !self.is_changing_window() && self.shared.has_succeeded.load(Ordering::Relaxed)
     }
 
     /// The engine takes `WouldBlock` from a failed socket for the end of its input. So it must not
     /// learn of a reset before it can read the data that preceded it.
     fn is_connected(&self) -> bool {
-        self.is_withdrawing_window() || self.shared.socket.is_connected()
+        self.is_changing_window() || self.shared.socket.is_connected()
     }
 
     fn read(&self, buffer: &mut [u8]) -> io::Result<usize> {
@@ -150,6 +160,10 @@ impl SocketIo for LendableSocket {
 
     fn count_unacknowledged_bytes(&self) -> io::Result<usize> {
         self.shared.socket.count_unacknowledged_bytes()
+    }
+
+    fn read_window_threshold(&self) -> usize {
+        self.shared.socket.read_window_threshold()
     }
 
     fn has_unanswered_probe(&self) -> bool {

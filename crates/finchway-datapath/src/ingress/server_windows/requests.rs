@@ -34,10 +34,12 @@ impl ServerWindows {
             return;
         };
         let pause = (flow.active_at.replace(now)).map_or(IDLE_DURATION, |time| now - time);
+        let follows_narrowed_answer = flow.record_request(buffer);
         match flow.state {
-            FlowState::Withdrawing { window_bytes } if !socket.is_withdrawing_window() => {
-                flow.narrowed_bytes = socket.has_withdrawn_window().then_some(window_bytes);
+            FlowState::Withdrawing { window_bytes } if !socket.is_changing_window() => {
+                flow.narrowed_bytes = socket.has_changed_window().then_some(window_bytes);
                 self.await_response(flow, window_bytes, now);
+                self.await_silence(flow, buffer, now);
             }
             FlowState::Idle | FlowState::Receiving
                 if pause >= IDLE_DURATION
@@ -60,7 +62,7 @@ impl ServerWindows {
                     if self.has_backlog(now) {
                         self.budget.anticipate_load(now);
                     }
-                } else if has_paused || flow.has_message_ended(buffer) {
+                } else if has_paused || follows_narrowed_answer || flow.has_message_ended(buffer) {
                     // Turns leave a gap for an answer like the previous one. A correction afterwards
                     // would take a round trip.
                     let expected_bytes = usize::from(self.budget.is_loaded())
@@ -114,10 +116,13 @@ impl ServerWindows {
         let rate = f64::from(!is_overdue) * self.budget.get_rate();
         let window_bytes =
             (buffer.get_max_open_bytes()).clamp(MAX_FIRST_ANSWER_BYTES, DEFAULT_WINDOW_BYTES);
+        let has_downloads = self.requests.lock().has_downloads(now);
         let share_bytes = self.requests.lock().compute_window_share(rate, now);
         let narrowed_bytes = match share_bytes {
             // Few replies fit below a first flight, so such a window leaves the surge a margin.
-            share_bytes @ ..FIRST_FLIGHT_BYTES => Some(round_window(share_bytes / 2)),
+            share_bytes @ ..FIRST_FLIGHT_BYTES if has_downloads => {
+                Some(round_window(share_bytes / 2))
+            }
             // What an earlier transfer has left open.
             share_bytes if buffer.get_open_bytes() > share_bytes.max(MAX_FIRST_ANSWER_BYTES) => {
                 Some(FIRST_WINDOW_BYTES)
@@ -127,7 +132,7 @@ impl ServerWindows {
         // A request of one byte cannot be split, and a server that is sending would lose segments.
         let narrowed_bytes = narrowed_bytes.filter(|&byte_count| {
             request_bytes > 1
-                && buffer.get_unread_bytes() == 0
+                && buffer.get_retained_bytes() + buffer.get_unread_bytes() == 0
                 && socket.start_window_withdrawal(byte_count)
         });
         let window_bytes = narrowed_bytes.unwrap_or(window_bytes);
@@ -140,6 +145,7 @@ impl ServerWindows {
         if narrowed_bytes.is_some() {
             if window_bytes < FIRST_FLIGHT_BYTES {
                 self.requests.lock().record_surge(now);
+                buffer.record_withdrawal();
             }
             flow.start_answer(window_bytes);
             flow.state = FlowState::Withdrawing { window_bytes };
@@ -164,10 +170,11 @@ impl ServerWindows {
             } else {
                 flow.answer_bytes as f64 / window_bytes as f64
             };
-            self.requests
-                .lock()
-                .answers
-                .record_answer(fraction, released_at, now);
+            let answers = &mut self.requests.lock().answers;
+            answers.record_answer(fraction, released_at, now);
+            if window_bytes >= FIRST_FLIGHT_BYTES && flow.answer_bytes < FIRST_FLIGHT_BYTES {
+                answers.record_reply(now);
+            }
             flow.state = FlowState::Receiving;
         }
     }
@@ -184,7 +191,7 @@ impl ServerWindows {
 
     /// Lets the next answer have what plain TCP would take before the server can close.
     fn widen_window(
-        &self,
+        &mut self,
         flow: &mut ServerFlow,
         buffer: &mut ReceiveBuffer,
         socket: &dyn SocketIo,
@@ -196,7 +203,9 @@ impl ServerWindows {
             FIRST_WINDOW_BYTES
         };
         // A socket that rejects this has failed, which its next read or write reports.
-        let _ = buffer.widen_window(socket, window_bytes);
+        let _ = (buffer.restore_window(socket))
+            .and_then(|()| buffer.widen_window(socket, window_bytes));
+        self.await_silence(flow, buffer, now);
         flow.start_answer(buffer.get_open_bytes().max(FIRST_WINDOW_BYTES));
         flow.read_at = None;
     }

@@ -70,11 +70,16 @@ fn a_single_request_admits_a_first_flight_on_a_full_exit() {
 #[test]
 fn a_window_that_shrank_during_one_answer_admits_a_first_flight_of_the_next() {
     run_in_both_modes(|mut exit| {
+        exit.set_rate(RATE / 2.0, RATE);
         (0..100).for_each(|_| _ = exit.send_request(10, ENDLESS));
-        exit.run_for(3000);
-        // An answer that ends in a full segment leaves its window narrowed.
+        exit.run_for(5000);
+        // After a full segment, the answer may go on.
         let key = exit.send_request(10, 70 * SEGMENT_PAYLOAD_BYTES);
-        exit.run_for(8000);
+        while exit.streams[key].received_bytes < 70 * SEGMENT_PAYLOAD_BYTES
+            || exit.streams[key].input.get_pending_bytes() > 0
+        {
+            exit.run_for(1);
+        }
         assert!(exit.streams[key].get_window_bytes() < FIRST_FLIGHT_BYTES);
         exit.repeat_request(key, 0);
         exit.run_for(100);
@@ -83,22 +88,32 @@ fn a_window_that_shrank_during_one_answer_admits_a_first_flight_of_the_next() {
 }
 
 /// Returns an exit after 200 simultaneous answers of `answer_bytes`, and its streams.
-fn finish_surge(answer_bytes: usize) -> (Exit, [StreamKey; 200]) {
-    let mut exit = Exit::with_privilege(true);
+fn finish_surge(mut exit: Exit, answer_bytes: usize) -> (Exit, [StreamKey; 200]) {
+    // These show that the answers are downloads.
+    (0..3).for_each(|_| _ = exit.send_request(10, 40_000));
+    exit.run_for(50);
     let keys = [(); 200].map(|()| exit.send_request(10, answer_bytes));
     exit.run_for(12_000);
     (exit, keys)
 }
 
 fn assert_windows_are_restored(answer_bytes: usize) {
-    let (exit, keys) = finish_surge(answer_bytes);
-    let windows = keys.map(|key| exit.streams[key].get_window_bytes());
-    assert!(
-        windows
-            .iter()
-            .all(|&byte_count| byte_count >= FIRST_FLIGHT_BYTES),
-        "an idle window admits less than a first flight: {windows:?}"
-    );
+    run_in_both_modes(|exit| {
+        let (exit, keys) = finish_surge(exit, answer_bytes);
+        let windows = keys.map(|key| exit.streams[key].get_window_bytes());
+        assert!(
+            windows
+                .iter()
+                .all(|&byte_count| byte_count >= FIRST_FLIGHT_BYTES),
+            "an idle window admits less than a first flight: {windows:?}"
+        );
+        assert!(!(keys.iter()).any(|&key| exit.streams[key].input.buffer.needs_restoration()));
+    });
+}
+
+#[test]
+fn a_withdrawn_window_is_restored_without_an_answer() {
+    assert_windows_are_restored(0);
 }
 
 #[test]
@@ -106,10 +121,7 @@ fn a_withdrawn_window_is_restored_after_a_short_answer() {
     assert_windows_are_restored(200);
 }
 
-/// Known issue: a transfer that ends under load leaves no byte whose read could announce a larger window.
-/// If this no longer panics, remove the issue from the README.
 #[test]
-#[should_panic(expected = "admits less than a first flight")]
 fn a_narrowed_window_is_restored_after_every_transfer() {
     assert_windows_are_restored(100_000);
 }
@@ -117,7 +129,7 @@ fn a_narrowed_window_is_restored_after_every_transfer() {
 #[test]
 fn messages_that_follow_a_surge_are_no_queueing_delay() {
     for answer_bytes in [200, 1448, 100_000] {
-        let (mut exit, keys) = finish_surge(answer_bytes);
+        let (mut exit, keys) = finish_surge(Exit::with_privilege(true), answer_bytes);
         for key in keys {
             exit.streams[key].answer_bytes += 1000;
             exit.streams[key].fill_window(exit.now);
@@ -267,10 +279,8 @@ fn near_servers_in_a_surge_get_only_the_first_window() {
     );
 }
 
-/// Known issue: a server that closes with unread input loses what a withdrawn window does not admit.
-/// If this no longer panics, remove the issue from the README.
+/// A server that closes with unread input loses what a withdrawn window does not admit.
 #[test]
-#[should_panic(expected = "admits less than a first flight")]
 fn requests_of_a_surge_each_admit_a_first_flight_with_the_privilege() {
     let mut exit = Exit::with_privilege(true);
     let keys = [(); 300].map(|()| exit.send_request(10, 12_000));

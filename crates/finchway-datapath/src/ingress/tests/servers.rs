@@ -7,7 +7,7 @@ use crate::{ingress::SEGMENT_PAYLOAD_BYTES, memory::MemoryPressure};
 
 /// Returns an exit with 500 long downloads, whose latest `late_timer_count` timers were 20 ms late.
 fn create_late_exit(late_timer_count: usize) -> Exit {
-    let mut exit = Exit::new();
+    let mut exit = Exit::with_privilege(true);
     (0..500).for_each(|_| _ = exit.send_request(20, ENDLESS));
     exit.run_for(12_000);
     for _ in 0..late_timer_count {
@@ -73,14 +73,19 @@ fn turns_of_low_rate_streams_let_no_overdue_turn_pass_the_budget() {
 
 #[test]
 fn a_near_server_shares_the_line_with_distant_ones() {
-    let mut exit = Exit::new();
+    check_near_and_distant_servers(Exit::with_privilege(true), 25.0);
+    // Without the privilege, a turn of over 7 kB opens a whole first window.
+    check_near_and_distant_servers(Exit::new(), 45.0);
+}
+
+fn check_near_and_distant_servers(mut exit: Exit, max_expected_queue: f64) {
     (0..8).for_each(|_| _ = exit.send_request(150, ENDLESS));
     exit.run_for(4000);
 
     let near_key = exit.send_request(1, ENDLESS);
     let (utilization, max_queue) = exit.measure_second();
     assert!(
-        utilization > 0.95 && max_queue < 25.0,
+        utilization > 0.95 && max_queue < max_expected_queue,
         "{utilization} {max_queue}"
     );
     assert!(
@@ -92,7 +97,7 @@ fn a_near_server_shares_the_line_with_distant_ones() {
 
 #[test]
 fn a_distant_window_fills_the_line_and_shrinks_with_its_circuit() {
-    let mut exit = Exit::new();
+    let mut exit = Exit::with_privilege(true);
     let key = exit.send_request(50, ENDLESS);
     exit.run_for(1000);
     let (utilization, _) = exit.measure_second();
@@ -107,7 +112,7 @@ fn a_distant_window_fills_the_line_and_shrinks_with_its_circuit() {
 #[test]
 fn a_server_replaces_what_a_slowed_circuit_takes_from_a_large_backlog() {
     for (circuit_rate, round_trip_milliseconds) in [(2, 50), (10, 50), (10, 200), (40, 200)] {
-        let mut exit = Exit::new();
+        let mut exit = Exit::with_privilege(true);
         let key = exit.send_request(round_trip_milliseconds, ENDLESS);
         exit.run_for(3000);
         exit.circuit_rate = circuit_rate;
@@ -124,6 +129,21 @@ fn a_server_replaces_what_a_slowed_circuit_takes_from_a_large_backlog() {
             (0.9..1.15).contains(&fraction),
             "{circuit_rate}: {fraction}"
         );
+    }
+}
+
+#[test]
+fn many_downloads_each_progress_every_second_without_the_privilege() {
+    let mut exit = Exit::new();
+    let keys = [(); 300].map(|()| exit.send_request(10, ENDLESS));
+    exit.run_for(12_000);
+    for _ in 0..4 {
+        let byte_counts = keys.map(|key| exit.streams[key].received_bytes);
+        let max_queue = exit.run_for(900);
+        assert!(max_queue < 25.0, "the downlink queued {max_queue} ms");
+        for (key, byte_count) in keys.into_iter().zip(byte_counts) {
+            assert!(exit.streams[key].received_bytes > byte_count);
+        }
     }
 }
 

@@ -120,7 +120,8 @@ impl StreamState {
             && self.ending.get_peer_state() != PeerState::Complete
             && let Some(connection) = &mut self.connection
             && (connection.is_read_finished()
-                || (!connection.is_read_closed() && connection.io.count_unread_bytes() == 0))
+                || (!connection.is_read_closed()
+                    && connection.io.count_unread_bytes() == connection.input.get_retained_bytes()))
         {
             if !connection.has_failed() {
                 self.ending.handle_event(EndingEvent::ShutDown, now);

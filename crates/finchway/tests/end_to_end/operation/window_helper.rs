@@ -1,10 +1,11 @@
 //! The real `finchway window-helper`, paused or killed after each system call on a server's socket.
 
 use std::{
+    fs::File,
     io::{ErrorKind, IoSlice, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
     os::{
-        fd::{OwnedFd, RawFd},
+        fd::{AsFd, OwnedFd, RawFd},
         unix::net::UnixListener,
     },
     process::Command,
@@ -19,12 +20,13 @@ use finchway_transport::{
     tcp_info::read_tcp_info,
     window_withdrawal::{HELPER_PATH, WindowPrivilege, WindowWithdrawer},
 };
-use rustix::process::Signal;
+use rustix::{process::Signal, thread::move_into_link_name_space};
 use tempfile::TempDir;
 
 use crate::support::*;
 
 const WINDOW_BYTES: usize = 2048;
+const RESTORED_BYTES: usize = 18_000;
 const REPLY: &[u8] = b"a reply that the server has pushed";
 
 /// The `strace` filters for the start of repair mode, the read and the write of the window, and the
@@ -67,7 +69,10 @@ impl Fixture {
     }
 
     fn connect_server(&self) -> Connection {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        self.connect_listener(&TcpListener::bind("127.0.0.1:0").unwrap())
+    }
+
+    fn connect_listener(&self, listener: &TcpListener) -> Connection {
         let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         socket.set_nonblocking(true).unwrap();
         socket.set_nodelay(true).unwrap();
@@ -148,29 +153,90 @@ fn write_bytes(socket: &Socket, bytes: &[u8]) -> Result<usize, ErrorKind> {
     (socket.write(&[IoSlice::new(bytes)])).map_err(|error| error.kind())
 }
 
+/// Returns listeners for IPv4 and IPv6 in another network namespace, on a port that needs a privilege.
+fn bind_remote_listeners() -> [TcpListener; 2] {
+    run_script(
+        "mount -t tmpfs tmpfs /run; ip netns add server
+         ip link add near up type veth peer far netns server; ip -n server link set far up
+         ip address add 192.0.2.1/24 dev near; ip address add 2001:db8::1/64 dev near nodad
+         ip -n server address add 192.0.2.2/24 dev far
+         ip -n server address add 2001:db8::2/64 dev far nodad",
+    );
+    let bind_listeners = || {
+        let namespace = File::open("/run/netns/server").unwrap();
+        move_into_link_name_space(namespace.as_fd(), None).unwrap();
+        ["192.0.2.2:443", "[2001:db8::2]:443"].map(|address| TcpListener::bind(address).unwrap())
+    };
+    thread::spawn(bind_listeners).join().unwrap()
+}
+
+fn read_window(server: &TcpStream) -> usize {
+    read_tcp_info(server).unwrap().peer_window_bytes
+}
+
+/// Narrows the window as a surge does, and then enlarges the buffer again.
+fn narrow_window(Connection { socket, server, .. }: &mut Connection) {
+    assert!(read_window(server) > 8 * WINDOW_BYTES);
+    wait_until("the window is withdrawn", || {
+        socket.has_changed_window() || {
+            socket.start_window_withdrawal(WINDOW_BYTES);
+            false
+        }
+    });
+    (socket.set_option(SocketOption::ReceiveBufferSize(WINDOW_BYTES))).unwrap();
+    for part in [b"a", b"b"] {
+        assert_eq!(write_bytes(socket, part), Ok(1));
+    }
+    server.read_exact(&mut [0; 2]).unwrap();
+    (socket.set_option(SocketOption::ReceiveBufferSize(RESTORED_BYTES))).unwrap();
+    assert!(read_window(server) <= 2 * WINDOW_BYTES);
+}
+
 #[test]
-fn server_sees_the_window_that_the_helper_has_lowered() {
+fn silent_server_sees_the_window_that_the_helper_has_lowered_and_restored() {
     run_in_namespaces(|| {
         let fixture = Fixture::new();
         let _helper = fixture.start_helper(Command::new(FINCHWAY));
-        let Connection {
-            socket, mut server, ..
-        } = fixture.connect_server();
-        let read_window = |server: &TcpStream| read_tcp_info(server).unwrap().peer_window_bytes;
-        assert!(read_window(&server) > 8 * WINDOW_BYTES);
-        wait_until("the window is withdrawn", || {
-            socket.has_withdrawn_window() || {
-                socket.start_window_withdrawal(WINDOW_BYTES);
-                false
-            }
-        });
-        assert_eq!(fixture.withdrawer.get_status().withdrawal_count, 1);
-        (socket.set_option(SocketOption::ReceiveBufferSize(WINDOW_BYTES))).unwrap();
-        for part in [b"a", b"b"] {
-            assert_eq!(write_bytes(&socket, part), Ok(1));
+        let _own_listener = TcpListener::bind("[::]:443").unwrap();
+        for listener in bind_remote_listeners() {
+            let mut connection = fixture.connect_listener(&listener);
+            narrow_window(&mut connection);
+            let Connection {
+                socket, mut server, ..
+            } = connection;
+            wait_until("the window is restored", || {
+                read_window(&server) >= RESTORED_BYTES || {
+                    socket.start_window_restoration(RESTORED_BYTES);
+                    false
+                }
+            });
+            wait_until("the socket is back", || !socket.is_changing_window());
+            assert_eq!(write_bytes(&socket, b"request"), Ok(7));
+            drop(socket);
+            server.shutdown(Shutdown::Write).unwrap();
+            assert_eq!(read_until_end(&mut server), (b"request".to_vec(), Ok(())));
         }
-        server.read_exact(&mut [0; 2]).unwrap();
-        assert!(read_window(&server) <= 2 * WINDOW_BYTES);
+        assert_eq!(fixture.withdrawer.get_status().withdrawal_count, 2);
+    });
+}
+
+#[test]
+fn firewall_that_drops_a_restoration_ends_withdrawals() {
+    run_in_namespaces(|| {
+        let fixture = Fixture::new();
+        let _helper = fixture.start_helper(Command::new(FINCHWAY));
+        let mut connection = fixture.connect_listener(&bind_remote_listeners()[0]);
+        narrow_window(&mut connection);
+        run_script(
+            "nft 'table inet host { chain input { type filter hook input priority 0; iif lo drop; }; }'",
+        );
+        let socket = connection.socket;
+        wait_until("the status names the firewall", || {
+            socket.start_window_restoration(RESTORED_BYTES);
+            (fixture.withdrawer.get_status().error).is_some_and(|error| error.contains("firewall"))
+        });
+        wait_until("the socket is back", || !socket.is_changing_window());
+        assert!(!socket.can_withdraw_window());
     });
 }
 
@@ -226,12 +292,12 @@ fn paused_or_dead_helper_holds_up_only_the_socket_of_its_call() {
         let helper = fixture.pause_helper_within_call(&first, SYSTEM_CALLS[0]);
         second.socket.start_window_withdrawal(WINDOW_BYTES);
         wait_until("the second socket is back", || {
-            !second.socket.is_withdrawing_window()
+            !second.socket.is_changing_window()
         });
         fixture.wait_for_error("no answer within 50ms");
         drop(helper);
         thread::sleep(Duration::from_millis(300));
-        assert!(first.socket.is_withdrawing_window());
+        assert!(first.socket.is_changing_window());
         assert!(!second.socket.start_window_withdrawal(WINDOW_BYTES));
         assert_eq!(write_bytes(&second.socket, b"request"), Ok(7));
 
@@ -239,7 +305,7 @@ fn paused_or_dead_helper_holds_up_only_the_socket_of_its_call() {
         wait_until("both windows can be withdrawn", || {
             first.socket.can_withdraw_window() && second.socket.can_withdraw_window()
         });
-        assert!(!first.socket.has_withdrawn_window());
+        assert!(!first.socket.has_changed_window());
     });
 }
 
@@ -256,7 +322,7 @@ fn helper_that_is_paused_between_calls_gets_no_socket() {
             status.unwrap().contains("(stopped)")
         });
         socket.start_window_withdrawal(WINDOW_BYTES);
-        wait_until("the socket is back", || !socket.is_withdrawing_window());
+        wait_until("the socket is back", || !socket.is_changing_window());
     });
 }
 

@@ -1,0 +1,161 @@
+//! Narrows a window below a first flight in a way that can be undone while its server is silent.
+//!
+//! Linux announces a larger window only on a write, with a pending ACK, or on a read that doubles it.
+//! Since Linux 7.1, a smaller buffer also lowers the largest window that it announces (`rcv_ssthresh`),
+//! until data arrives. So only a process with the privilege shrinks a buffer below a first flight. Any other
+//! *retains* bytes that it has passed on: they fill the buffer, and reading them restores the window.
+
+use std::io;
+
+use super::{
+    FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, MIN_MEMORY, MIN_WINDOW_BYTES, ReceiveBuffer,
+    WINDOW_UNIT_BYTES,
+};
+use crate::socket::{SocketIo, SocketOption};
+
+/// A read that restores a first window is certain to double this one, although it is only an estimate.
+const MAX_DOUBLED_BYTES: usize = FIRST_WINDOW_BYTES * 2 / 5;
+
+/// From this estimate on, the open window is certain to admit a first flight.
+const MIN_SUFFICIENT_BYTES: usize = FIRST_FLIGHT_BYTES * 11 / 10;
+
+/// One peek must return the retained and the unread bytes. A fuller buffer opens a first window.
+const MAX_RETAINED_BYTES: usize = 96 * 1024;
+
+/// Whether the server may have less than a first flight of window, and only the privilege can change that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Shrinkage {
+    #[default]
+    Absent,
+    Present,
+    /// A restoration has started, and may still fail.
+    Restoring,
+}
+
+impl ReceiveBuffer {
+    /// Returns whether [`Self::restore_window`] has anything to do.
+    pub fn needs_restoration(&self) -> bool {
+        self.retained_bytes > 0
+            || self.retaining_window_bytes.is_some()
+            || self.shrinkage != Shrinkage::Absent
+    }
+
+    /// Announces a first window to a server whose window has been narrowed. Repeat this later while
+    /// [`Self::needs_restoration`], because the privileged call can fail.
+    pub fn restore_window(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
+        if socket.is_changing_window() {
+            return Ok(());
+        }
+        if self.shrinkage == Shrinkage::Restoring && socket.has_changed_window() {
+            self.shrinkage = Shrinkage::Absent;
+        }
+        if self.retained_bytes > 0 && self.unread_bytes == 0 {
+            self.resize_for_read(socket, FIRST_WINDOW_BYTES.max(self.get_open_bytes()), false)?;
+            self.discard_retained_bytes(socket, self.retained_bytes)?;
+        }
+        if self.shrinkage != Shrinkage::Absent {
+            self.widen_window(socket, FIRST_WINDOW_BYTES)?;
+            self.shrinkage = match socket.start_window_restoration(FIRST_WINDOW_BYTES) {
+                true => Shrinkage::Restoring,
+                false => Shrinkage::Present,
+            };
+        }
+        Ok(())
+    }
+
+    /// Returns whether the open window may be below a first flight, but is too large for a read to double
+    /// it. If the server's message has ended, only its pending ACK can announce more.
+    pub fn needs_ack_to_widen(&self) -> bool {
+        self.unread_bytes > 0
+            && (MAX_DOUBLED_BYTES..MIN_SUFFICIENT_BYTES).contains(&self.get_open_bytes())
+    }
+
+    /// Turns the retained bytes into unread ones that a peek has passed on.
+    pub fn end_retention(&mut self) {
+        self.unread_bytes += self.retained_bytes;
+        self.peeked_bytes += self.retained_bytes;
+        (self.retained_bytes, self.retained_memory) = (0, 0);
+        self.retaining_window_bytes = None;
+    }
+
+    /// Makes the next read open a window of about `window_bytes`. Returns the free memory after it.
+    pub(super) fn prepare_restorable_window(
+        &mut self,
+        socket: &dyn SocketIo,
+        window_bytes: usize,
+        is_arriving: bool,
+    ) -> io::Result<usize> {
+        self.retaining_window_bytes = None;
+        if socket.can_withdraw_window() {
+            if window_bytes < FIRST_WINDOW_BYTES || self.needs_ack_to_widen() {
+                self.shrinkage = Shrinkage::Present;
+            }
+            self.resize_for_read(socket, window_bytes, is_arriving)?;
+        } else if window_bytes <= MAX_DOUBLED_BYTES && self.can_retain_unread_bytes(socket) {
+            self.retaining_window_bytes = Some(window_bytes);
+            return Ok(self.to_memory(window_bytes));
+        } else {
+            self.resize_for_read(socket, window_bytes.max(FIRST_WINDOW_BYTES), is_arriving)?;
+        }
+        Ok(self.total_memory)
+    }
+
+    /// An overflow of the buffer lowers `rcv_ssthresh`, which grows again only while the buffer has room.
+    fn can_retain_unread_bytes(&self, socket: &dyn SocketIo) -> bool {
+        self.unread_bytes > 0
+            && self.retained_bytes + self.unread_bytes <= MAX_RETAINED_BYTES
+            && self.to_window_bytes(self.compute_min_free_memory()) <= MAX_DOUBLED_BYTES
+            && socket.read_window_threshold() >= MIN_SUFFICIENT_BYTES
+    }
+
+    /// Retains the unread bytes, which must all have been passed on, and announces `window_bytes`.
+    pub(super) fn retain_unread_bytes(
+        &mut self,
+        socket: &dyn SocketIo,
+        window_bytes: usize,
+    ) -> io::Result<()> {
+        let is_closed = self.is_full();
+        self.retained_bytes += self.unread_bytes;
+        (self.unread_bytes, self.peeked_bytes) = (0, 0);
+        if is_closed && !self.is_ratio_known {
+            // No segment can arrive, so no ACK announces the size at which the ratio is measured.
+            self.is_ratio_known = self.raise_capacity(socket, self.total_memory)?;
+        }
+        let min_memory = self.to_memory(FIRST_WINDOW_BYTES);
+        // A segment that arrives during these calls overflows the buffer, so they must be rare.
+        if self.retained_bytes > min_memory + (1 + usize::from(!is_closed)) * FIRST_FLIGHT_BYTES {
+            // The rest fills this size, so the read announces nothing.
+            self.set_size(socket, min_memory)?;
+            self.discard_retained_bytes(socket, self.retained_bytes - min_memory)?;
+        }
+        self.used_memory = socket.count_receive_memory();
+        self.retained_memory = self.used_memory;
+        let free_memory = (self.to_memory(window_bytes.max(MIN_WINDOW_BYTES)))
+            .max(self.compute_min_free_memory())
+            .max(MIN_MEMORY / 2);
+        self.set_size(socket, min_memory.max(self.used_memory + free_memory))?;
+        socket.peek(&mut [0]).map(drop)
+    }
+
+    /// Linux closes a window that is below a sixteenth of the buffer once it has been rounded down.
+    fn compute_min_free_memory(&self) -> usize {
+        self.used_memory / 15 + self.to_memory(2 * WINDOW_UNIT_BYTES)
+    }
+
+    fn discard_retained_bytes(
+        &mut self,
+        socket: &dyn SocketIo,
+        byte_count: usize,
+    ) -> io::Result<()> {
+        self.retained_bytes -= socket.read(&mut vec![0; byte_count])?;
+        if self.retained_bytes == 0 {
+            (self.retained_memory, self.used_memory) = (0, 0);
+        }
+        Ok(())
+    }
+
+    fn set_size(&mut self, socket: &dyn SocketIo, memory: usize) -> io::Result<()> {
+        socket.set_option(SocketOption::ReceiveBufferSize(memory.div_ceil(2)))?;
+        self.take_control(socket)
+    }
+}

@@ -1,0 +1,74 @@
+# Restoring the window of a silent server
+
+## Problem
+
+[Window leases](window-leases.md) narrow a window below a first flight in a surge, and during a download on a full line. It stayed narrow until the server sent something.
+A server that then wrote 12 kB and closed with unread input lost the rest ([F10](bugs/f10-early-close-reply.md)). An independent test showed it, at 10 Mbit/s with a server 20 ms away.
+
+| Cut replies, in real time on Linux 7.3 | Plain TCP | Before | Now, with the privilege | Now, without |
+|---|--:|--:|--:|--:|
+| 120 long polls sent together | 0 | 115 | 0 | 0 |
+| 10 downloads of 300 kB, and 12 kB pushed seconds later | 0 | 8 to 10 | 0 | 0 |
+| 30 downloads of 100 kB, and the same | 2 | 30 | 0 | 0 |
+| 30 long polls on unused streams, among 150 downloads | 5 | Not run | 0 | Not run |
+| 180 replies requested together | 168 | Not run | 0 | Not run |
+| 30 prompt replies among 150 downloads | 29 | Not run | 29 | Not run |
+
+Each figure is one run. The last row is the price of P4: the first flights of 180 streams take over 2 s of that line, and nothing tells a reply from a download before its request has left.
+
+## What Linux offers
+
+We read `net/ipv4` of 6.1, 6.12 and 7.3 for every path that sends a bare ACK.
+
+| Way to announce a window | Verdict |
+|---|---|
+| A keepalive probe, or the probe at the end of repair mode | Its sequence number is old, so a Linux server discards it before it reads the window |
+| `TCP_QUICKACK` | Only while an ACK is pending |
+| A read, or a peek, that returns data | Only if the window doubles, and never beyond `rcv_ssthresh`. A stream that has received nothing has no such data |
+| A socket filter that hides the server's ACK, so that the request is repeated | On paper: a timeout repeats the first segment, whose window the server ignores (`snd_wl1`) |
+| A forged ACK from a raw socket | On paper: it needs `CAP_NET_RAW`, and FreeBSD requires valid timestamps |
+| **A challenge ACK** (RFC 5961) | Works. A socket with `IP_TRANSPARENT` takes the server's address and connects to the exit's socket over loopback. The kernel answers the SYN with a true ACK, and routes that to the server |
+
+Since 7.1, `SO_RCVBUF` lowers `rcv_ssthresh`. Only arriving data raises it, or a rise of the clamp after `TCP_REPAIR_WINDOW` has raised `rcv_wnd`. So a buffer that has shrunk is lost to an exit without the privilege.
+
+## Decision
+
+**A window falls below a first flight only by a method that can be undone.**
+
+- With the privilege, the buffer shrinks as before, and a challenge ACK restores it. The helper also needs `CAP_NET_BIND_SERVICE` now, to bind port 443. The exit checks that the SYN has arrived, since a firewall may drop it as invalid.
+- Without it, the buffer never shrinks below 18 kB of window. The exit leaves forwarded bytes in it, and opens a small window by enlarging the buffer and peeking. Reading them restores the window.
+- Windows are withdrawn only once most of a burst's first answers have filled a first flight. Long polls and short replies are therefore never a surge by themselves.
+
+We did not retain bytes in both modes. Linux closes a window below a sixteenth of the buffer, so 40 to 60 kB of retained bytes make the least window 2 to 5 kB, and `wake-all` has no margin for that.
+Keeping every window at a first flight would have been simpler, but by calculation P4 then ends at 40 to 80 downloads per 10 Mbit/s.
+
+## Steps, and wrong guesses
+
+The middle column is from an exit without the privilege, after groups of 30 simultaneous downloads at 20 and 50 Mbit/s. The gap is from virtual time on 6.1 and 7.3, with 0.92 to 1.10 s before.
+
+| Step | Cut, of 260 | Longest gap of `wake-all:symmetric-10` |
+|---|--:|--:|
+| Both methods, restoring after 0.25 s. A window between 7 and 14 kB is doubled by the read | 4 of 130 | 1.06 to 2.5 s |
+| Such a window is tripled instead, to allow for a wrong estimate | 17 | 1.16 to 1.67 s |
+| It is announced with the pending ACK; a withdrawn window is restored only after 1 s | 0 | 0.88 to 1.16 s |
+
+**The estimate was not the fault.** `ss` showed windows of 11.5 kB in buffers that held 29 kB, with an `rcv_ssthresh` of 21 kB. No buffer size lets a read double such a window.
+But Linux delays an ACK that would lower the window, unless it is in quick-ACK mode. So the exit turns that mode off, and enlarges the buffer before it sends the ACK for a short segment.
+
+**An overflow lowers `rcv_ssthresh` too**, to two segments, on every kernel. A segment that arrived while retained bytes were being discarded did that to about 1 stream of 60, and a full buffer never raises it again.
+The exit now reads it from `TCP_INFO`, and opens a whole window while it is low.
+
+**A lost segment looks like a silent server.** A surge overflows the FIFO a little. Restoring after 0.25 s gave 15 to 25 servers that waited for their retransmission timeout 35 kB each.
+
+## Cost
+
+- Simultaneous requests with answers below 14 kB wait for the line in both modes. The last of 180 answers of 12 kB at 10 Mbit/s began after 3.3 s.
+- A surge spends one or two whole windows on finding out that it is one: 30 to 60 ms at 10 Mbit/s.
+- Without the privilege, a turn of over 7 kB opens 18 kB. In the unit model at 20 Mbit/s, a near server beside distant ones queues 39 ms instead of 18 to 22.
+  A circuit that slows to 2 kB/s gets one such window more, so its server then delivers 36% of that rate for 20 s. Three unit tests of such precision now run with the privilege,
+  and the kernel test of small openings allows up to 14 kB instead of 4 to 10.
+
+## Open
+
+If a message ends in a full segment, or the delayed ACK's timer has expired, its last ACK can leave a window of 9 to 14 kB. One of the 260 windows above was 12.3 kB.
+With the privilege, a challenge ACK repairs that after a turn, but not after a low-rate message.
