@@ -66,6 +66,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 
 - [paths-and-guards](paths-and-guards.md): Two guards, lasting paths and the client's state machine.
 - [pool-states](pool-states.md): Explicit states in the pool, and one order of routes.
+- [user-control](user-control.md): A new identity, the list of streams, several listeners, and relays by name.
 - [run](run.md): A network namespace for any program, and what it hides of the host.
 - [client-library](client-library.md): The client as a library, with the proxies on top.
 - [client-rules](client-rules.md): Reference for the retry rules and rate limits.

@@ -1,6 +1,7 @@
 //! A client's start, settings, state and shutdown. The submodules open its streams.
 
 mod bootstrap;
+mod control;
 mod data_stream;
 mod hidden_services;
 mod lookup;
@@ -84,6 +85,8 @@ struct State {
 struct RequestRules {
     routing: Routing,
     is_shutting_down: bool,
+    /// Part of every isolation key, so that a change separates later streams from earlier ones.
+    identity_generation: u64,
 }
 
 impl ClientCore {
@@ -97,12 +100,7 @@ impl ClientCore {
         let pool = Pool::new(settings.paths.clone(), sample, Driver::read_clock());
         let services = ClientServices {
             data_path: DataPath::start(&settings.data_path).map_err(ClientError::Io)?,
-            subscriber: Subscriber::start_with_caches(
-                settings.directory.clone(),
-                Some(data_directory.clone()),
-                pool.list_caches(),
-                settings.paths.excluded_relays.clone(),
-            )?,
+            subscriber: start_subscriber(settings, data_directory.clone(), &pool)?,
             connector: Connector::new(None),
             network_monitor: NetworkMonitor::start(),
             awake_count: Arc::default(),
@@ -251,12 +249,26 @@ impl ClientCore {
             requests: Mutex::new(RequestRules {
                 routing,
                 is_shutting_down: false,
+                identity_generation: 0,
             }),
             driver,
             services,
             tasks,
         })))
     }
+}
+
+fn start_subscriber(
+    settings: &ClientSettings,
+    data_directory: Arc<DataDirectory>,
+    pool: &Pool,
+) -> Result<Subscriber, DirectoryError> {
+    Subscriber::start_with_caches(
+        settings.directory.clone(),
+        Some(data_directory),
+        pool.list_caches(),
+        settings.paths.excluded_relays.clone(),
+    )
 }
 
 impl Drop for State {

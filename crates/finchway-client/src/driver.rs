@@ -8,9 +8,11 @@ mod message;
 mod outage;
 mod request_window;
 mod stream;
+mod stream_records;
 
 pub use self::{
     executor::Driver,
     message::{Message, MessageSender, StreamCommand},
     stream::StreamTask,
+    stream_records::CircuitLabel,
 };

@@ -49,5 +49,6 @@ pub use pool::StreamId;
 pub use settings::{ClientSettings, EndpointAddress, EndpointError, Isolation, PathSettings};
 pub use status::{
     CircuitState, CircuitStatus, ClientStatus, ErrorStatus, GuardState, GuardStatus, HopStatus,
+    StreamHop, StreamStatus,
 };
 pub use target::{TargetError, canonicalize_host};

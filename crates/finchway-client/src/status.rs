@@ -1,4 +1,4 @@
-//! What `finchway status` shows of a client. It names no destination and no credentials.
+//! What `finchway status` shows of a client. Only [`StreamStatus`] names a destination.
 
 use finchway_directory::DirectoryStatus;
 use finchway_protocol::{identity::Identity, message::HopAddress};
@@ -91,4 +91,30 @@ impl HopStatus {
         };
         Self { identity, address }
     }
+}
+
+/// Unlike [`ClientStatus`], this names a destination.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StreamStatus {
+    pub id: u64,
+    /// The host and the port. A lookup has port 0.
+    pub destination: String,
+    pub is_open: bool,
+    /// `None` until the stream has had a circuit. [`ClientStatus`] lacks those to hidden services.
+    pub circuit_id: Option<u64>,
+    /// From the guard to the exit, endpoint or gateway. Empty while the stream has no circuit.
+    pub path: Vec<StreamHop>,
+    /// To the circuit's far end. `None` until it has been measured.
+    pub round_trip_ms: Option<f64>,
+    /// How often the stream has resumed on another circuit.
+    pub move_count: u32,
+    pub age_seconds: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StreamHop {
+    pub identity: Identity,
+    pub address: Option<String>,
+    /// The operator's own text.
+    pub nickname: Option<String>,
 }

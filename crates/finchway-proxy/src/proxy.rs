@@ -1,4 +1,4 @@
-//! One listener, and the hand-over of its requests to a client.
+//! The listeners, and the hand-over of their requests to a client.
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     lookup::serve_lookup,
     request::{Command, Request, reject_request},
+    router::create_slots,
     server::serve_proxy,
     tasks::TaskGroup,
 };
@@ -19,41 +20,50 @@ use crate::{
 /// How long the plain HTTP proxy passes on the responses that it holds when the client shuts down.
 const RESPONSE_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A running proxy. Its streams share no circuit with those of another. Dropping it resets them.
+/// A running proxy. Streams of different listeners share no circuit. Dropping it resets them.
 pub struct Proxy {
-    address: SocketAddr,
+    addresses: Vec<SocketAddr>,
     stop_accepting: CancellationToken,
     handler: Arc<RequestHandler>,
 }
 
 struct RequestHandler {
     client: ClientCore,
-    /// The parent of the token of every stream.
-    isolation: IsolationToken,
     tasks: TaskGroup,
 }
 
 impl Proxy {
-    pub fn start(client: ClientCore, listener: TcpListener) -> io::Result<Self> {
-        let (tasks, stop_accepting) = (TaskGroup::default(), CancellationToken::new());
-        let handler = Arc::new(RequestHandler {
-            client,
-            isolation: IsolationToken::generate(),
-            tasks: tasks.clone(),
-        });
+    pub fn start(client: ClientCore, listeners: Vec<TcpListener>) -> io::Result<Self> {
+        let (tasks, slots) = (TaskGroup::default(), create_slots());
         let proxy = Self {
-            address: listener.local_addr()?,
-            stop_accepting: stop_accepting.clone(),
-            handler: handler.clone(),
+            addresses: listeners
+                .iter()
+                .map(TcpListener::local_addr)
+                .collect::<io::Result<_>>()?,
+            stop_accepting: CancellationToken::new(),
+            handler: Arc::new(RequestHandler {
+                client,
+                tasks: tasks.clone(),
+            }),
         };
-        let serve_request = move |socket, request| handler.clone().serve_request(socket, request);
-        let server = serve_proxy(listener, tasks.clone(), serve_request);
-        tasks.spawn_task(async { _ = stop_accepting.run_until_cancelled_owned(server).await });
+        for listener in listeners {
+            let (handler, isolation) = (proxy.handler.clone(), IsolationToken::generate());
+            let serve_request = move |socket, request: Request| {
+                let isolation = request.credentials.derive_token(&isolation);
+                handler.clone().serve_request(socket, request, isolation)
+            };
+            let server = serve_proxy(listener, tasks.clone(), slots.clone(), serve_request);
+            let server = proxy
+                .stop_accepting
+                .clone()
+                .run_until_cancelled_owned(server);
+            tasks.spawn_task(async { _ = server.await });
+        }
         Ok(proxy)
     }
 
-    pub fn get_address(&self) -> SocketAddr {
-        self.address
+    pub fn get_addresses(&self) -> &[SocketAddr] {
+        &self.addresses
     }
 
     /// Stops accepting connections, shuts the client down, and answers the pending requests.
@@ -74,14 +84,19 @@ impl Drop for Proxy {
 }
 
 impl RequestHandler {
-    async fn serve_request(self: Arc<Self>, socket: TcpStream, request: Request) -> io::Result<()> {
+    async fn serve_request(
+        self: Arc<Self>,
+        socket: TcpStream,
+        request: Request,
+        isolation: IsolationToken,
+    ) -> io::Result<()> {
         // A shutdown fails the request, and would otherwise cancel this task before its reply.
         let shutdown_token = self.tasks.delay_shutdown();
         let Request {
             protocol, target, ..
         } = request;
         let options = StreamOptions {
-            isolation: request.credentials.derive_token(&self.isolation),
+            isolation,
             name_access: request.name_access,
         };
         if target.command != Command::Connect {

@@ -26,7 +26,7 @@ use crate::{
 /// A local application sends its request sooner, so at the descriptor limit an older connection goes.
 const MIN_EVICTION_AGE: Duration = Duration::from_millis(100);
 
-/// A revoked query frees no slot here if it belongs to another listener of the process.
+/// A revoked query frees no slot here if it belongs to another proxy of the process.
 const REVOCATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 type StreamHandler = dyn Fn(TcpStream, Request) -> BoxFuture<'static, io::Result<()>> + Send + Sync;
@@ -35,7 +35,17 @@ pub struct Router {
     pub tasks: TaskGroup,
     pub outcomes: Outcomes,
     serve_stream: Box<StreamHandler>,
-    slots: Mutex<ConnectionSlots>,
+    slots: SharedSlots,
+}
+
+/// The slots of all listeners of one proxy.
+pub type SharedSlots = Arc<Mutex<ConnectionSlots>>;
+
+pub fn create_slots() -> SharedSlots {
+    Arc::new(Mutex::new(ConnectionSlots::new(
+        get_slot_count(),
+        MIN_EVICTION_AGE,
+    )))
 }
 
 /// Counts one end of an internal stream against the descriptor limit.
@@ -45,12 +55,12 @@ pub struct InternalDescriptor {
 }
 
 impl Router {
-    pub fn new(tasks: TaskGroup, serve_stream: Box<StreamHandler>) -> Self {
+    pub fn new(tasks: TaskGroup, slots: SharedSlots, serve_stream: Box<StreamHandler>) -> Self {
         Self {
             tasks,
             outcomes: Outcomes::default(),
             serve_stream,
-            slots: Mutex::new(ConnectionSlots::new(get_slot_count(), MIN_EVICTION_AGE)),
+            slots,
         }
     }
 

@@ -14,7 +14,7 @@ use crate::{
     descriptors::{DescriptorShortage, RevocablePermit, acquire_descriptor},
     plain_http::serve_plain_http,
     request::{Protocol, REQUEST_TIMEOUT, Request, RequestError, read_request, reject_request},
-    router::Router,
+    router::{Router, SharedSlots},
     tasks::TaskGroup,
 };
 
@@ -23,10 +23,12 @@ use crate::{
 pub async fn serve_proxy<F: Future<Output = io::Result<()>> + Send + 'static>(
     listener: TcpListener,
     tasks: TaskGroup,
+    slots: SharedSlots,
     serve_stream: impl Fn(TcpStream, Request) -> F + Send + Sync + 'static,
 ) {
     let router = Arc::new(Router::new(
         tasks,
+        slots,
         Box::new(move |socket, request| Box::pin(serve_stream(socket, request))),
     ));
     loop {

@@ -1,4 +1,4 @@
-//! The tasks of one listener's connections.
+//! The tasks of one server's connections.
 
 use tokio_util::{
     sync::CancellationToken,

@@ -8,22 +8,25 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use clap::{Args, CommandFactory, Parser, Subcommand};
+use clap::{ArgGroup, Args, CommandFactory, Parser, Subcommand};
 use clap_complete::Shell;
-use finchway_config::NodeKind;
+use finchway_config::{Address, NodeKind};
 use finchway_directory::Authority;
 use finchway_relay::{Endpoint, Relay};
 use finchway_storage::load_or_create_identity_key;
 use tracing::level_filters::LevelFilter;
 
 use crate::{
-    config::format_effective_config,
+    config::{DEFAULT_SOCKS_LISTEN, format_effective_config, write_user_config},
     connect::{ConnectArguments, run_connect},
     daemon::{Client, run_daemon},
     network::{format_network_file, sign_network_file},
     run::{RunArguments, run_program},
     serve::{ServeArguments, ServiceKeyArguments, run_serve, run_service_key},
-    status::{DaemonSelector, format_relays, format_status, request_reload, run_top},
+    status::{
+        ClientSelector, DaemonSelector, format_relays, format_status, format_streams,
+        request_new_identity, request_reload, run_top,
+    },
     testnet::{DemoArguments, TestnetArguments, run_demo, run_testnet},
     window_helper::run_window_helper,
 };
@@ -59,7 +62,7 @@ pub enum Command {
     /// once they have, or after shutdown_timeout. SIGINT exits at once.
     Relay(ConfigArgument),
     /// Run a SOCKS5 and HTTP CONNECT proxy that carries streams over three relays
-    Client(ConfigArgument),
+    Client(ClientArguments),
     /// Run a directory authority
     Directory(ConfigArgument),
     /// Terminate streams beside a service, so that they survive the loss of any relay
@@ -110,6 +113,19 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// List a running client's streams, with their destinations and paths
+    Streams {
+        #[command(flatten)]
+        client: ClientSelector,
+        /// Print every field, as JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Make a running client's new streams take new paths
+    ///
+    /// Open streams continue, and the guards stay. Close a program's connections and clear its
+    /// cookies too, or it still links its old and new activity.
+    NewIdentity(ClientSelector),
     /// Show the state of a running daemon live
     Top(DaemonSelector),
     /// List the relays in a running node's directory
@@ -161,11 +177,34 @@ pub struct ConfigArgument {
     pub path: PathBuf,
 }
 
+#[derive(Debug, Args)]
+#[command(group = ArgGroup::new("source").required(true))]
+pub struct ClientArguments {
+    /// The client's configuration file
+    #[arg(long, value_name = "FILE", group = "source")]
+    config: Option<PathBuf>,
+    /// Join the network of this network file, with default settings and the data in ~/.local/state/finchway
+    #[arg(long, value_name = "FILE", group = "source")]
+    network: Option<PathBuf>,
+    /// With --network, an address for the proxy. Repeatable
+    #[arg(long, value_name = "ADDRESS", conflicts_with = "config", default_values_t = [DEFAULT_SOCKS_LISTEN])]
+    socks_listen: Vec<Address>,
+}
+
+impl ClientArguments {
+    fn prepare_config(self) -> Result<PathBuf> {
+        match self.network {
+            Some(network_file) => write_user_config(&network_file, &self.socks_listen),
+            None => self.config.context("expected --config or --network"),
+        }
+    }
+}
+
 pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Demo(arguments) => return run_demo(arguments),
         Command::Relay(config) => run_daemon::<Relay>(&config.path)?,
-        Command::Client(config) => run_daemon::<Client>(&config.path)?,
+        Command::Client(arguments) => run_daemon::<Client>(&arguments.prepare_config()?)?,
         Command::Directory(config) => run_daemon::<Authority>(&config.path)?,
         Command::Endpoint(config) => run_daemon::<Endpoint>(&config.path)?,
         Command::WindowHelper => run_window_helper()?,
@@ -183,6 +222,10 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Status { daemon, json } => {
             print_result(&format_status(&daemon.find_data_directory()?, json)?)?
         }
+        Command::Streams { client, json } => {
+            print_result(&format_streams(&client.find_data_directory()?, json)?)?
+        }
+        Command::NewIdentity(client) => request_new_identity(&client.find_data_directory()?)?,
         Command::Top(daemon) => run_top(&daemon.find_data_directory()?)?,
         Command::Relays { daemon, json } => {
             print_result(&format_relays(&daemon.find_data_directory()?, json)?)?

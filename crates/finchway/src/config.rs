@@ -5,8 +5,10 @@
 
 mod kinds;
 mod paths;
+mod relay_names;
 mod sections;
 mod services;
+mod user_client;
 
 use std::path::Path;
 
@@ -21,8 +23,10 @@ pub use self::{
         AuthorityConfig, ClientConfig, ClientDaemonSettings, DEFAULT_SOCKS_LISTEN, EndpointConfig,
         RelayConfig,
     },
+    relay_names::{NamePins, RelayLists, RelayReference},
     sections::{read_data_directory, read_directory_settings},
     services::{ServiceEntry, ServicePort},
+    user_client::{list_user_config_paths, write_user_config},
 };
 
 /// The keys that a daemon reads only when it starts.

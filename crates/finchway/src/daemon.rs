@@ -19,6 +19,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use finchway_client::ClientCore;
 use finchway_config::{Address, NodeKind};
 use finchway_directory::{DirectoryHandle, DirectorySettings};
 use finchway_metrics::{Metrics, Readiness, serve_metrics};
@@ -41,7 +42,8 @@ use tracing::{error, info, warn};
 pub use self::client::Client;
 #[cfg(feature = "testnet")]
 pub use self::client_group::run_client_group;
-use self::services::{HiddenServices, NOT_A_CLIENT, encode_event};
+pub use self::services::NOT_A_CLIENT;
+use self::services::{HiddenServices, encode_event};
 use crate::{
     config::{Config, KindConfig},
     huge_pages,
@@ -78,6 +80,10 @@ pub trait Daemon: Sized + Send + Sync + 'static {
     fn get_details(&self) -> StatusDetails;
 
     fn get_directory(&self) -> Option<DirectoryHandle> {
+        None
+    }
+
+    fn get_client(&self) -> Option<&ClientCore> {
         None
     }
 
@@ -334,6 +340,16 @@ impl<D: Daemon> Service<D> {
                     .map(|directory| directory.list_relays()),
             ),
             Request::Reload => serde_json::to_string(&self.reload_config().await.err()),
+            Request::Streams => {
+                serde_json::to_string(&self.daemon.get_client().map(ClientCore::list_streams))
+            }
+            Request::NewIdentity => serde_json::to_string(
+                &self
+                    .daemon
+                    .get_client()
+                    .map(ClientCore::renew_identity)
+                    .is_some(),
+            ),
             Request::Serve(entry) => match self.daemon.get_services() {
                 Some(services) => {
                     let start_session =

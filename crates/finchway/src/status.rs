@@ -7,6 +7,7 @@ mod relays;
 mod selector;
 mod server;
 mod socket;
+mod streams;
 mod summary;
 mod top;
 
@@ -24,12 +25,13 @@ use self::interval::Interval;
 pub use self::{
     metrics::DaemonMetrics,
     relays::format_relays,
-    selector::{ClientSelector, DaemonSelector},
+    selector::{ClientSelector, DaemonSelector, is_daemon_running},
     server::{DescriptorReserve, Response, StatusServer},
     socket::{
         ConfigFileId, ReloadRejection, Request, fetch_report, fetch_response, open_session,
         request_reload,
     },
+    streams::{format_streams, request_new_identity},
     top::run_top,
 };
 
@@ -111,7 +113,10 @@ pub fn format_status(data_directory: &Path, is_json: bool) -> Result<String> {
 
 #[derive(Serialize, Deserialize)]
 pub struct ClientDaemonStatus {
+    /// The first of `socks_addresses`.
     pub socks_address: std::net::SocketAddr,
+    #[serde(default)]
+    pub socks_addresses: Vec<std::net::SocketAddr>,
     #[serde(flatten)]
     pub core: ClientStatus,
 }

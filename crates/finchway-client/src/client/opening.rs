@@ -70,12 +70,13 @@ impl ClientCore {
         if rules.is_shutting_down {
             return Err(StreamError::ShuttingDown);
         }
-        let route = rules.routing.route_request(target, options)?;
+        let (mut key, receiver) = rules.routing.route_request(target, options)?;
+        key.token = (key.token).derive_child(&rules.identity_generation.to_le_bytes());
         let data_path = &self.0.services.data_path;
         if data_path.get_load().lacks_stream_memory {
             data_path.count_refusal(RefusalReason::Memory);
             return Err(StreamError::ClientMemoryLimit);
         }
-        Ok(route)
+        Ok((key, receiver))
     }
 }

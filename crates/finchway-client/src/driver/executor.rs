@@ -1,7 +1,7 @@
 //! The task that feeds events to the pool and executes its effects.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -31,6 +31,7 @@ use super::{
     outage::wait_for_network,
     request_window::RequestWindow,
     stream::StreamTask,
+    stream_records::{CircuitLabel, StreamRecord, StreamRecords},
 };
 use crate::{
     destination::Destination,
@@ -59,6 +60,7 @@ pub struct Driver {
     sender: MessageSender,
     events: broadcast::Sender<ClientEvent>,
     stream_count: AtomicU64,
+    stream_records: StreamRecords,
     is_hosting: watch::Sender<bool>,
     /// Each stream holds a weak reference, also one that a hidden session routes.
     stream_references: Arc<()>,
@@ -132,6 +134,7 @@ impl Driver {
             sender,
             events,
             stream_count: AtomicU64::new(0),
+            stream_records: StreamRecords::default(),
             is_hosting,
             stream_references,
         }
@@ -161,12 +164,26 @@ impl Driver {
         let id = self.stream_count.fetch_add(1, Ordering::Relaxed);
         let (command_sender, commands) = mpsc::unbounded_channel();
         sender.send_message(Message::StreamHandle(id, command_sender));
+        let records = self.stream_records.clone();
+        records.lock().insert(id, StreamRecord::new(&host, port));
         let _ = self
             .events
             .send(ClientEvent::StreamRequested { id, host, port });
         let (events, reference) = (self.events.clone(), Arc::downgrade(&self.stream_references));
-        let task = StreamTask::new(id, stream, commands, sender.clone(), events, reference);
+        let task = StreamTask::new(
+            id,
+            stream,
+            commands,
+            sender.clone(),
+            events,
+            reference,
+            records,
+        );
         (id, task)
+    }
+
+    pub fn list_stream_records(&self) -> BTreeMap<StreamId, StreamRecord> {
+        self.stream_records.lock().clone()
     }
 
     /// Returns the pool's link to `guard`, or `None` if the guard is down or full.
@@ -324,8 +341,11 @@ impl Executor {
                     .set_standby(self.get_circuit(standby));
             }
             Effect::Attach(id, circuit_id) => {
-                let _ = self.streams[&id]
-                    .send(StreamCommand::Attach(self.get_circuit(circuit_id).clone()));
+                let circuit = self.get_circuit(circuit_id).clone();
+                let _ = self.streams[&id].send(StreamCommand::Attach(
+                    circuit,
+                    CircuitLabel::Pool(circuit_id),
+                ));
             }
             Effect::AbandonStream(id, error) => {
                 let _ = self.streams[&id].send(StreamCommand::Abandon(error));

@@ -8,7 +8,7 @@ use tokio::{
     time::timeout,
 };
 
-use super::guard_link::LinkReceiver;
+use super::{guard_link::LinkReceiver, stream_records::CircuitLabel};
 use crate::{
     error::StreamError,
     pool::{CircuitId, Event, StreamId},
@@ -25,7 +25,7 @@ pub enum Message {
 }
 
 pub enum StreamCommand {
-    Attach(Arc<Circuit>),
+    Attach(Arc<Circuit>, CircuitLabel),
     /// Reports success to the application before the far end has confirmed the stream.
     ReplyEarly,
     Abandon(StreamError),

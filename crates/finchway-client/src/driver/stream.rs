@@ -2,6 +2,8 @@
 
 use std::sync::Weak;
 
+use std::sync::Arc;
+
 use finchway_protocol::reason::ResetReason;
 use finchway_transport::{Stream, StreamEvent};
 use tokio::{
@@ -9,7 +11,10 @@ use tokio::{
     sync::{broadcast, mpsc::UnboundedReceiver},
 };
 
-use super::message::{MessageSender, StreamCommand};
+use super::{
+    message::{MessageSender, StreamCommand},
+    stream_records::StreamRecords,
+};
 use crate::{
     error::StreamError,
     event::ClientEvent,
@@ -34,6 +39,7 @@ struct Progress {
     id: StreamId,
     sender: MessageSender,
     events: broadcast::Sender<ClientEvent>,
+    records: StreamRecords,
     has_opened: bool,
     /// `Some` once the stream has ended for its application.
     result: Option<Result<(), StreamError>>,
@@ -49,6 +55,7 @@ impl StreamTask {
         sender: MessageSender,
         events: broadcast::Sender<ClientEvent>,
         reference: Weak<()>,
+        records: StreamRecords,
     ) -> Self {
         Self {
             stream,
@@ -57,6 +64,7 @@ impl StreamTask {
                 id,
                 sender,
                 events,
+                records,
                 has_opened: false,
                 result: None,
                 is_finished: false,
@@ -152,7 +160,10 @@ impl StreamTask {
 
     fn execute_command(&mut self, command: StreamCommand) {
         match command {
-            StreamCommand::Attach(circuit) => {
+            StreamCommand::Attach(circuit, label) => {
+                if let Some(record) = self.progress.records.lock().get_mut(&self.progress.id) {
+                    (record.circuit, record.label) = (Arc::downgrade(&circuit), Some(label));
+                }
                 self.stream.attach_to(&circuit);
                 self.attach_count += 1;
             }
@@ -171,7 +182,8 @@ impl StreamTask {
 
 impl Progress {
     fn record_opening(&mut self) {
-        if self.result.is_none() {
+        if let Some(record) = self.records.lock().get_mut(&self.id) {
+            record.opening_count += 1;
             let _ = self
                 .events
                 .send(match std::mem::replace(&mut self.has_opened, true) {
@@ -185,6 +197,7 @@ impl Progress {
     fn record_result(&mut self, result: Result<(), StreamError>) {
         if self.result.is_none() {
             self.result = Some(result);
+            self.records.lock().remove(&self.id);
             let _ = self.events.send(ClientEvent::StreamEnded {
                 id: self.id,
                 result,

@@ -578,7 +578,11 @@ impl Session {
             }
             stream.instance = Some(lane.instance);
             stream.attach_count += 1;
-            let _ = stream.commands.send(StreamCommand::Attach(circuit.clone()));
+            let label = self.lanes.values().find_map(|lane| lane.create_label(id));
+            let label = label.expect("a lane has the circuit");
+            let _ = stream
+                .commands
+                .send(StreamCommand::Attach(circuit.clone(), label));
         }
     }
 

@@ -199,6 +199,7 @@ async fn plain_http_reports_the_departure_of_an_application_whose_upload_is_bloc
     tokio::spawn(serve_proxy(
         listener,
         Default::default(),
+        crate::router::create_slots(),
         move |socket, request| {
             assert!(sender.send((socket, request)).is_ok());
             std::future::pending()

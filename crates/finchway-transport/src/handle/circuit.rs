@@ -216,6 +216,11 @@ impl Circuit {
             .await
     }
 
+    /// Returns the latest round trip to the far end, if one has been measured.
+    pub fn get_round_trip(&self) -> Option<Duration> {
+        self.state.borrow().round_trip
+    }
+
     /// Returns the round trip to the far end once it differs from `previous`.
     pub async fn wait_for_round_trip(&self, previous: Duration) -> Duration {
         self.wait_for_state(|state| {

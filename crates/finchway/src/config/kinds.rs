@@ -14,10 +14,10 @@ use finchway_protocol::{identity::Identity, message::HopAddress};
 use finchway_relay::{
     AuthorizedClients, DEFAULT_SHUTDOWN_TIMEOUT, EndpointSettings, QuotaStartDay, RelaySettings,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::{
-    Config, KindConfig,
+    Config, KindConfig, RelayLists, RelayReference,
     sections::check_minimum,
     services::{ServiceEntry, check_services},
     warn_unless_loopback,
@@ -100,18 +100,21 @@ impl KindConfig for RelayConfig {
 
 #[derive(Deserialize, Serialize)]
 pub struct ClientConfig {
-    #[serde(default = "get_default_socks_listen")]
-    socks_listen: Address,
+    #[serde(
+        default = "get_default_socks_listen",
+        serialize_with = "serialize_addresses"
+    )]
+    socks_listen: AddressList,
     #[serde(default)]
     isolation: Isolation,
     #[serde(default)]
-    guards: Vec<Identity>,
+    guards: Vec<RelayReference>,
     #[serde(default)]
-    middles: Vec<Identity>,
+    middles: Vec<RelayReference>,
     #[serde(default)]
-    exits: Vec<Identity>,
+    exits: Vec<RelayReference>,
     #[serde(default)]
-    excluded_relays: Vec<Identity>,
+    excluded_relays: Vec<RelayReference>,
     #[serde(default)]
     endpoints: Vec<EndpointEntry>,
     #[serde(default)]
@@ -130,7 +133,9 @@ struct EndpointEntry {
 
 #[derive(Clone)]
 pub struct ClientDaemonSettings {
-    pub socks_listen: std::net::SocketAddr,
+    pub socks_listen: Vec<SocketAddr>,
+    /// `core` lacks the relays that these name other than by their full identity.
+    pub relays: RelayLists,
     pub core: ClientSettings,
     pub services: Vec<ServiceEntry>,
 }
@@ -159,39 +164,49 @@ impl KindConfig for ClientConfig {
         EndpointAddress::validate_list(&endpoints)
             .map_err(|cause| file.reject_key("endpoints", cause))?;
         check_services(file, &client.services)?;
-        let mut named_relays = [&client.guards, &client.middles, &client.exits]
-            .into_iter()
-            .flatten();
-        if let Some(relay) = named_relays.find(|relay| client.excluded_relays.contains(relay)) {
-            let cause = format!("{relay} is also listed in `guards`, `middles` or `exits`");
-            return Err(file.reject_key("excluded_relays", cause));
-        }
+        let relays = RelayLists(
+            [
+                &client.guards,
+                &client.middles,
+                &client.exits,
+                &client.excluded_relays,
+            ]
+            .map(Vec::clone),
+        );
+        let mut paths = PathSettings {
+            isolation: client.isolation,
+            ..Default::default()
+        };
+        locate_invalid_setting(file, relays.apply_to(&mut paths, |_| None))?;
         let core = ClientSettings {
             directory: config.common.create_directory_settings(file)?,
-            paths: PathSettings {
-                guards: client.guards.clone(),
-                middles: client.middles.clone(),
-                exits: client.exits.clone(),
-                excluded_relays: client.excluded_relays.clone(),
-                isolation: client.isolation,
-            },
+            paths,
             endpoints,
             data_path: config.data_path.create_settings(),
         };
-        let socks_listen = client.socks_listen.0;
+        let socks_listen = client.socks_listen.0.clone();
+        let is_repeated = |address: &&SocketAddr| {
+            address.port() != 0 && socks_listen.iter().filter(|other| other == address).count() > 1
+        };
+        if let Some(address) = socks_listen.iter().find(is_repeated) {
+            return Err(file.reject_key("socks_listen", format!("lists {address} more than once")));
+        }
         Ok(ClientDaemonSettings {
             socks_listen,
+            relays,
             core,
             services: client.services.clone(),
         })
     }
 
     fn log_warnings(&self) {
-        warn_unless_loopback(
-            "socks_listen",
-            self.socks_listen,
-            "can use this proxy and its endpoints",
-        );
+        for &address in &self.socks_listen.0 {
+            warn_unless_loopback(
+                "socks_listen",
+                Address(address),
+                "can use this proxy and its endpoints",
+            );
+        }
     }
 }
 
@@ -280,6 +295,17 @@ fn get_default_gateway() -> bool {
     true
 }
 
-fn get_default_socks_listen() -> Address {
-    DEFAULT_SOCKS_LISTEN
+fn get_default_socks_listen() -> AddressList {
+    AddressList(vec![DEFAULT_SOCKS_LISTEN.0])
+}
+
+/// Writes a single address without an array.
+fn serialize_addresses<S: Serializer>(
+    list: &AddressList,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    match &list.0[..] {
+        [address] => address.serialize(serializer),
+        _ => list.serialize(serializer),
+    }
 }

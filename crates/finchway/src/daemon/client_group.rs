@@ -6,9 +6,9 @@ use anyhow::{Context, Result, ensure};
 use finchway_storage::DataDirectory;
 use prometheus_client::registry::Registry;
 
-use super::{Client, Daemon, run_life_cycle};
+use super::{Client, Daemon, client::bind_listeners, run_life_cycle};
 use crate::{
-    config::{ClientConfig, ClientDaemonSettings},
+    config::{ClientConfig, ClientDaemonSettings, NamePins},
     status::StatusDetails,
 };
 
@@ -34,16 +34,21 @@ impl ClientGroup {
             settings.core.directory.testing_network,
             "a client group requires testing_network = true"
         );
+        ensure!(
+            NamePins::default().covers_names(&settings.relays),
+            "a client group requires the full identities of relays"
+        );
         for index in 1..total_count {
-            let mut address = settings.socks_listen;
+            let mut address = settings.socks_listen[0];
             address.set_port(
                 address
                     .port()
                     .checked_add(index)
                     .context("the ports exceed 65535")?,
             );
-            let start_core = || self.0[0].core.start_shared(&settings.core);
-            self.0.push(Client::start_on(address, start_core)?);
+            let listeners = bind_listeners(&[address])?;
+            let core = self.0[0].core.start_shared(&settings.core)?;
+            self.0.push(Client::start_on(listeners, core)?);
         }
         Ok(())
     }

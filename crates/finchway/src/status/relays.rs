@@ -30,8 +30,13 @@ pub fn format_relays(data_directory: &Path, is_json: bool) -> Result<String> {
     }
     let mut rows = vec![HEADER.map(str::to_owned)];
     rows.extend(relays.iter().map(format_cells));
+    Ok(format_table(&rows))
+}
+
+/// Aligns the columns of `rows`.
+pub fn format_table<const N: usize>(rows: &[[String; N]]) -> String {
     let get_width = |cell: &String| Span::raw(cell).width();
-    let widths: [usize; HEADER.len()] = std::array::from_fn(|index| {
+    let widths: [usize; N] = std::array::from_fn(|index| {
         rows.iter()
             .map(|row| get_width(&row[index]))
             .fold(0, usize::max)
@@ -43,7 +48,7 @@ pub fn format_relays(data_directory: &Path, is_json: bool) -> Result<String> {
             .map(|(cell, width)| cell.clone() + &" ".repeat(width + 2 - get_width(cell)));
         cells.collect::<String>().trim_end().to_owned() + "\n"
     });
-    Ok(lines.collect())
+    lines.collect()
 }
 
 fn format_cells(relay: &RelaySummary) -> [String; HEADER.len()] {
@@ -90,7 +95,7 @@ fn format_cells(relay: &RelaySummary) -> [String; HEADER.len()] {
 }
 
 /// Authorities refuse control characters, but a terminal should not depend on their honesty.
-fn escape_text(text: Option<&str>) -> String {
+pub fn escape_text(text: Option<&str>) -> String {
     text.unwrap_or_default()
         .replace(is_control_character, "\u{fffd}")
 }

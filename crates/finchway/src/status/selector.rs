@@ -5,18 +5,18 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
 use finchway_config::NodeKind;
 
 use super::socket::connect_to_daemon;
-use crate::config::read_data_directory;
+use crate::config::{list_user_config_paths, read_data_directory};
 
 const PACKAGE_CONFIG_DIRECTORY: &str = "/etc/finchway";
 
 #[derive(Debug, Args)]
 pub struct DaemonSelector {
-    /// Short for --config /etc/finchway/KIND.toml [default: the first of these that is running]
+    /// Short for --config /etc/finchway/KIND.toml [default: your own running client, or the first of these that is running]
     #[arg(conflicts_with = "config")]
     kind: Option<NodeKind>,
     /// The daemon's configuration file
@@ -26,14 +26,20 @@ pub struct DaemonSelector {
 
 #[derive(Debug, Args)]
 pub struct ClientSelector {
-    /// The client's configuration file [default: /etc/finchway/client.toml]
+    /// The client's configuration file [default: your own running client, or /etc/finchway/client.toml]
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
 }
 
 impl ClientSelector {
     pub fn find_data_directory(self) -> Result<PathBuf> {
-        DaemonSelector::for_kind(NodeKind::Client, self.config).find_data_directory()
+        let is_default = self.config.is_none();
+        let path = DaemonSelector::for_kind(NodeKind::Client, self.config).find_config_path()?;
+        ensure!(
+            !is_default || path.exists(),
+            "found no running client; start one with `finchway client --network FILE`, or pass --config FILE"
+        );
+        Ok(read_data_directory(&path)?)
     }
 }
 
@@ -48,7 +54,13 @@ impl DaemonSelector {
     }
 
     pub fn find_config_path(self) -> Result<PathBuf> {
-        if let Some(config_path) = self.config.or(self.kind.map(get_packaged_config_path)) {
+        let find_user_client = || {
+            let mut paths = list_user_config_paths()
+                .filter(|_| matches!(self.kind, None | Some(NodeKind::Client)));
+            paths.find(|path| is_daemon_running(path).unwrap_or(false))
+        };
+        let packaged_path = self.kind.map(get_packaged_config_path);
+        if let Some(config_path) = self.config.or_else(find_user_client).or(packaged_path) {
             return Ok(config_path);
         }
         let mut running_daemons = NodeKind::value_variants().iter().filter_map(|&kind| {
@@ -77,7 +89,7 @@ fn get_packaged_config_path(kind: NodeKind) -> PathBuf {
 }
 
 /// Fails for an invalid file, whose daemon may be the one that the user means.
-fn is_daemon_running(config_path: &Path) -> Result<bool> {
+pub fn is_daemon_running(config_path: &Path) -> Result<bool> {
     if File::open(config_path).is_err() {
         return Ok(false);
     }

@@ -33,6 +33,10 @@ pub enum Request {
     ConfigFile,
     /// Returns the reason for which the configuration was rejected, or `null`.
     Reload,
+    /// Returns a client's streams, or `null` from another daemon.
+    Streams,
+    /// Returns whether the daemon is a client, whose later streams then take new paths.
+    NewIdentity,
     /// Starts a session of [`ServeEvent`](crate::serve::ServeEvent) lines. The service ends with it.
     Serve(ServiceEntry),
     /// Returns the reason for which the client cannot use the key for that service, or `null`.

@@ -238,7 +238,10 @@ fn append_client_rows(rows: &mut Vec<Row>, status: &ClientDaemonStatus) {
     let client = &status.core;
     rows.push(Row::new(
         "Proxy",
-        format!("{} (SOCKS and HTTP)", status.socks_address),
+        format!(
+            "{} (SOCKS and HTTP)",
+            Vec::from_iter(status.socks_addresses.iter().map(ToString::to_string)).join(", ")
+        ),
     ));
     let guards = client
         .guards

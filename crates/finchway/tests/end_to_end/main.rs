@@ -7,6 +7,7 @@ mod circuits;
 mod client_errors;
 mod config;
 mod connect;
+mod control;
 mod descriptor_limits;
 mod exits;
 mod far_end_outages;

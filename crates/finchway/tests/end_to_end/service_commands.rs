@@ -20,7 +20,7 @@ fn start_network() -> Testnet {
     Testnet::start(&["--relays=12", "--clients=2"])
 }
 
-fn create_node_command(node: &ManifestEntry, subcommand: &str, arguments: &[&str]) -> Command {
+pub fn create_node_command(node: &ManifestEntry, subcommand: &str, arguments: &[&str]) -> Command {
     let mut command = create_command(FINCHWAY);
     command.args([subcommand, "--config"]).arg(&node.config);
     command.args(arguments);
@@ -154,7 +154,10 @@ fn ssh_reaches_a_private_service_only_with_its_key_and_after_a_restart() {
     assert!(!read_http_head(&request).unwrap().contains(" 200 "));
     run_service_key(&arguments);
     let mut banner = [0; 4];
-    (testnet.open_stream(destination).read_exact(&mut banner)).unwrap();
+    let mut stream = testnet.open_stream(&destination);
+    stream.read_exact(&mut banner).unwrap();
+    let listed = crate::control::list_streams(visitor).pop().unwrap();
+    assert_eq!((listed.destination, listed.path.len()), (destination, 4));
     assert_eq!(&banner, b"SSH-");
 }
 

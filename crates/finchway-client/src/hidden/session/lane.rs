@@ -1,13 +1,22 @@
 //! A lane: a primary circuit and its standby, for a session's bulk streams or for its other ones.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use finchway_protocol::{handshake::OnionPublicKey, identity::Identity, service::GatewayEntry};
 use finchway_transport::{Circuit, CircuitHealth};
 use tokio::time::Instant;
 
 use super::{CircuitId, Clock, FAILURE_MEMORY, Task, instance::Instance};
-use crate::hidden::{client_routes::SECRET_HOP_COUNT, compute_build_delay, compute_retry_delay};
+use crate::{
+    driver::CircuitLabel,
+    hidden::{client_routes::SECRET_HOP_COUNT, compute_build_delay, compute_retry_delay},
+};
 
 /// A stream that ends sooner takes no second one of the service's listening circuits.
 const STANDBY_DELAY: Duration = Duration::from_millis(250);
@@ -27,9 +36,13 @@ const MAX_IMPROVEMENT_DELAY: Duration = Duration::from_mins(10);
 const MIN_USEFUL_AGE: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// Above the identifiers of the pool's circuits, beside which `finchway streams` shows these.
+const FIRST_LABEL_ID: CircuitId = 1_000_000_000;
 
 pub struct LaneCircuit {
     id: CircuitId,
+    /// Unlike `id`, unique in the process.
+    label_id: CircuitId,
     pub entry: GatewayEntry,
     /// The guard, the vanguard, the third hop and the gateway.
     pub route: Vec<Identity>,
@@ -50,8 +63,11 @@ impl LaneCircuit {
         task: Task,
         now: Instant,
     ) -> Self {
+        static NEXT_LABEL_ID: AtomicU64 = AtomicU64::new(FIRST_LABEL_ID);
+
         Self {
             id,
+            label_id: NEXT_LABEL_ID.fetch_add(1, Ordering::Relaxed),
             entry,
             route,
             handle: None,
@@ -127,6 +143,14 @@ impl Lane {
     pub fn get_primary(&self) -> Option<(CircuitId, &Arc<Circuit>)> {
         let mut circuits = self.circuits.iter();
         circuits.find_map(|circuit| Some((circuit.id, circuit.get_open_handle()?)))
+    }
+
+    pub fn create_label(&self, id: CircuitId) -> Option<CircuitLabel> {
+        let circuit = self.circuits.iter().find(|circuit| circuit.id == id)?;
+        Some(CircuitLabel::Service {
+            id: circuit.label_id,
+            route: circuit.route.clone(),
+        })
     }
 
     pub fn get_circuit_mut(&mut self, id: CircuitId) -> Option<&mut LaneCircuit> {
