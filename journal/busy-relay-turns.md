@@ -43,5 +43,6 @@ socket's congestion window to chat. The longest gap was 0.42 to 0.75 s in all of
 | Pacing credit grants at the downlink's limit (prototype) | 9 to 27 ms added in four variants |
 | A first form of the surplus rule: no surplus below the initial window plus three turns | It gave the figures above, but ended surpluses under 32 KiB, which slow circuits need. A unit test caught that |
 
-**Slow lines.** In virtual time, with three seeds, `cancellation` and `download-then-upload` kept their targets, and `download-then-reset` missed its own as before.
-The upload's longest gap rose from 0.25 to 0.38 s. Other changes lay between those two builds, and we did not isolate it.
+**Slow lines.** The second form remembered the turns of fast flows too, and so left a part of a real surplus queued. In virtual time, the reset of `download-then-reset` took
+1.4, 3.2 and 5.6 s, against 0.8 to 2.0 s before (six seeds). A window now forgets its turns while it gets several per round trip, and the reset takes 0.8 to 1.6 s (six seeds).
+`cancellation` kept its targets even with the second form.

@@ -282,6 +282,23 @@ fn a_single_cell_between_large_turns_causes_no_surplus() {
 }
 
 #[test]
+fn frequent_large_turns_do_not_hide_a_later_collapse() {
+    let (mut now, round_trip) = (Instant::now(), Duration::from_millis(25));
+    let mut window = ReceiveWindow::new(CIRCUIT_WINDOW, now);
+    window.record_received(10_000).unwrap();
+    for (milliseconds, cell_count) in [(10, 8); 200].into_iter().chain([(300, 1)]) {
+        let byte_count = cell_count * LARGE_CELL_SIZE;
+        // The queue holds less than the window of one large turn.
+        let queued_bytes = usize::from(cell_count == 1) * 50_000;
+        window.record_received(byte_count + queued_bytes).unwrap();
+        now += Duration::from_millis(milliseconds);
+        window.record_drained(byte_count, round_trip, now);
+        window.take_hop_grant(usize::MAX, byte_count, round_trip);
+    }
+    assert!(window.take_surplus(round_trip).is_some());
+}
+
+#[test]
 fn a_sender_with_less_than_a_cell_of_credit_gets_a_grant_after_a_surplus() {
     let (mut now, round_trip) = (Instant::now(), Duration::from_millis(1));
     let mut window = ReceiveWindow::new(CIRCUIT_WINDOW, now);
