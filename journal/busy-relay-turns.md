@@ -14,7 +14,7 @@
 | Change | Mechanism | The prototype's form, and why it differs |
 |---|---|---|
 | Surplus | A window remembers its largest recent turn. What such a turn adds to the queue is no surplus | No surplus under 256 KiB among 200 flows. The count was per worker, and on a slow line 200 flows do collapse |
-| Batch | A write may take 0.3 ms of the rate, even if the bucket has just refilled | The same. At 1 Gbit/s a cell's tokens return in 16 µs, so 25 to 51% of bulk writes had one cell |
+| Batch | A write to a link may take 0.3 ms of the rate, even if the bucket has just refilled | The same. At 1 Gbit/s a cell's tokens return in 16 µs, so 25 to 51% of bulk writes had one cell |
 | Floor | Its interval also grows, up to the same 450 ms, when it would need over 4,000 writes a second | 450 ms below an equal share of 100 kB/s, which would also have changed 50 Mbit/s lines |
 
 With turns of one cell, below 55 Mbit/s and below 1,000 flows, each rule respectively gives what it gave before.

@@ -17,9 +17,6 @@ const IDLE_DEPTH: Duration = Duration::from_millis(1);
 const MIN_WORKER_RATE: f64 = 60_000_000.0;
 /// One large cell. It exceeds a segment, so the peer acknowledges it without delay.
 pub(crate) const MIN_BATCH_BYTES: usize = 2048;
-/// A write may take at least these seconds of the rate. At 1 Gbit/s, the tokens for one cell return
-/// faster than a write completes, so a worker would otherwise write single cells without a pause.
-const MIN_BATCH_SECONDS: f64 = 0.0003;
 /// Urgent writes may run ahead of the rate by the bucket's depth plus these bytes. More would only
 /// move a surge from the ordered queues into the uplink's FIFO.
 const OVERDRAFT_BYTES: f64 = 16.0 * 1024.0;
@@ -101,8 +98,7 @@ impl Pacer {
                 .map_err(|time| time.min(ready_at));
         }
         self.has_waiting_write |= result.is_err();
-        let min_bytes = (self.bucket.get_rate() * MIN_BATCH_SECONDS) as usize;
-        result.map(|byte_count| byte_count.max(min_bytes))
+        result
     }
 
     pub fn charge_write(&mut self, wire_bytes: usize, now: Instant) {
@@ -216,18 +212,6 @@ mod tests {
             pacer.charge_write(500, now);
             assert_eq!(pacer.is_limiting(now), expected);
         }
-    }
-
-    #[test]
-    fn only_a_fast_line_gets_writes_of_several_cells_from_an_empty_bucket() {
-        let start = Instant::now();
-        let batch_sizes = [RATE, 125_000_000].map(|rate| {
-            let mut pacer = Pacer::new(rate, start);
-            write_until_refused(&mut pacer, Urgency::Bulk, start);
-            let ready_at = pacer.check_write(Urgency::Bulk, start).unwrap_err();
-            pacer.check_write(Urgency::Bulk, ready_at).unwrap() / MIN_BATCH_BYTES
-        });
-        assert_eq!(batch_sizes, [1, 18]);
     }
 
     #[test]

@@ -18,6 +18,10 @@ const BULK_BYTES_PER_ITERATION: usize = 256 * 1024;
 /// The fixed cost of a write, in bytes that take as long to process.
 const WRITE_COST_BYTES: usize = 16 * 1024;
 
+/// A link's write may take at least these seconds of the rate. At 1 Gbit/s, the tokens for one cell return
+/// faster than a write completes, so a worker would otherwise write single cells without a pause.
+const MIN_LINK_BATCH_SECONDS: f64 = 0.0003;
+
 impl Egress {
     pub fn start_round(&mut self, ready_flow_count: usize) {
         (self.remaining_bulk_bytes, self.continue_at) = (BULK_BYTES_PER_ITERATION, None);
@@ -38,6 +42,11 @@ impl Egress {
         let result = self.check_round(urgency, scheduler, now);
         self.continue_at = result.err();
         result.ok()
+    }
+
+    /// Returns the size up to which a link's write may exceed the result of [`Self::request_write`].
+    pub fn compute_min_link_batch(&self) -> usize {
+        (self.get_rate() as f64 * MIN_LINK_BATCH_SECONDS) as usize
     }
 
     pub fn charge_round(&mut self, byte_count: usize, urgency: Urgency) {

@@ -111,7 +111,7 @@ impl Engine {
         true
     }
 
-    fn serve_socket(&mut self, socket: usize, urgency: Urgency, batch_bytes: usize) {
+    fn serve_socket(&mut self, socket: usize, urgency: Urgency, mut batch_bytes: usize) {
         self.context.egress.prefetch_socket(socket);
         let owner = self
             .context
@@ -120,6 +120,7 @@ impl Engine {
             .expect("a flow has a socket");
         if let SocketOwner::Link(key) = owner {
             self.links.prefetch_entry(key);
+            batch_bytes = batch_bytes.max(self.context.egress.compute_min_link_batch());
         }
         if urgency == Urgency::Floor {
             let wait = self
