@@ -96,7 +96,8 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [admission](admission.md): When a node refuses, and the bounds on peers.
 - [false-refusals](false-refusals.md): Refusals of load that fits, and `max_circuits` as a ceiling.
 - [refusal-latency](refusal-latency.md): Where a refusal waits.
-- [uplink-test](uplink-test.md): Measuring an idle uplink with padding.
+- [capacity-test](capacity-test.md): A new relay's test of its line, and the authorities' tests of its claim.
+- [uplink-test](uplink-test.md): Measuring an idle uplink with padding. **Replaced** by [capacity-test](capacity-test.md).
 - [connection-floods](connection-floods.md): TLS floods at a relay of unknown capacity.
 - [mass-start](mass-start.md): Thousands of downloads that start at once.
 - [mass-close](mass-close.md): Closing 20,000 circuits at once.

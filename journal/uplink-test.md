@@ -1,5 +1,7 @@
 # Testing an idle uplink
 
+[A test at the first start](capacity-test.md) has replaced this design.
+
 Admission allows one circuit per 3,584 bytes/s of a *measured* uplink, and only saturation measures it. A relay whose
 circuits were all idle therefore had no limit. On 10 Mbit/s it admitted 1,000, and when they woke the slowest waited 2.1 s.
 

@@ -24,6 +24,8 @@ That only queues longer, so we discarded it. No rule can pass both that test and
 A third attempt ran the uplink test at a relay's first circuit, up to 30 Mbit/s. The slowest answer still took 1.5 s in 2 of 4 runs, against 4 of 4, so we did not make every relay send padding.
 It may suit other cold starts: with a warm-up of only 1 s, `slow-relays` added 8 to 33 ms instead of 48 to 169 (four runs each).
 
+**Fix.** A relay now [tests its line before it serves](../capacity-test.md), so the pacer always has a rate and refuses beyond its backlog at once.
+
 ## An unmeasured relay admitted a whole burst
 
 `cold-burst` requests 1,000 circuits at once through a cold 10 Mbit/s middle, whose limit is 348. All are admitted before the uplink test ends. When they wake, writes wait for 1.4 s and gaps reach 2.1 s.

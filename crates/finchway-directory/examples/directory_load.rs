@@ -34,13 +34,7 @@ struct Arguments {
 /// Reports no capacity, so that each relay serves lists as it would on a 5 Mbit/s uplink.
 struct UnmeasuredUplink;
 
-impl Uplink for UnmeasuredUplink {
-    fn get_capacity(&self) -> Option<u64> {
-        None
-    }
-
-    fn charge_bytes(&self, _byte_count: usize, _: u64) {}
-}
+impl Uplink for UnmeasuredUplink {}
 
 #[tokio::main]
 async fn main() -> Result<()> {

@@ -1,5 +1,6 @@
 //! The directory authority daemon.
 
+mod capacity;
 mod catch_up;
 mod chain_recovery;
 mod clock_steps;
@@ -14,6 +15,7 @@ mod probe;
 mod signer;
 pub mod slots;
 pub mod table;
+pub mod test_allowance;
 pub mod weights;
 
 use std::{
@@ -23,6 +25,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Duration,
 };
 
 use finchway_protocol::identity::{Identity, IdentityKey};
@@ -34,10 +37,13 @@ use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
-pub use self::membership::{Membership, RelaySet};
 use self::{
-    clock_steps::ClockSteps, denials::RecentRelays, history::HistoryTable,
-    history_transfer::HistoryReports, table::RelayTable,
+    capacity::CapacityTable, clock_steps::ClockSteps, denials::RecentRelays, history::HistoryTable,
+    history_transfer::HistoryReports, table::RelayTable, test_allowance::TestAllowance,
+};
+pub use self::{
+    capacity::DEFAULT_CAPACITY_TEST_INTERVAL,
+    membership::{Membership, RelaySet},
 };
 use crate::{
     DirectoryError, DirectoryHandle, DirectorySettings, DirectoryStatus,
@@ -52,6 +58,8 @@ pub struct AuthoritySettings {
     /// Its `authorities` include this authority.
     pub directory: DirectorySettings,
     pub membership: Membership,
+    /// The time between two tests of a relay's claim. With `None`, the authority tests no claims.
+    pub capacity_test_interval: Option<Duration>,
 }
 
 impl AuthoritySettings {
@@ -103,6 +111,8 @@ struct AuthorityState {
     server: Server,
     table: Mutex<RelayTable>,
     histories: Mutex<HistoryTable>,
+    capacities: Mutex<CapacityTable>,
+    test_allowance: Mutex<TestAllowance>,
     clock_steps: Mutex<ClockSteps>,
     recent_relays: Mutex<RecentRelays>,
     history_reports: Mutex<HistoryReports>,
@@ -150,6 +160,11 @@ impl Authority {
                 settings.membership,
             )),
             histories: Mutex::new(HistoryTable::load(&data_directory)),
+            capacities: Mutex::new(match settings.capacity_test_interval {
+                Some(_) => CapacityTable::load(&data_directory),
+                None => CapacityTable::default(),
+            }),
+            test_allowance: Mutex::new(TestAllowance::new(store.get_settings().testing_network)),
             clock_steps: Mutex::new(ClockSteps::load(&data_directory)),
             recent_relays: Mutex::default(),
             history_reports: Mutex::new(history_reports),
@@ -165,6 +180,9 @@ impl Authority {
         let mut tasks = JoinSet::new();
         tasks.spawn(listener::accept_connections(state.clone(), listener));
         tasks.spawn(probe::retest_relays(state.clone()));
+        if let Some(interval) = settings.capacity_test_interval {
+            tasks.spawn(capacity::test_claims(state.clone(), interval));
+        }
         tasks.spawn(signer::sign_lists(state.clone()));
         tasks.spawn(chain_recovery::poll_successors(state.clone()));
         tasks.spawn(mirror::mirror_peers(state.clone()));

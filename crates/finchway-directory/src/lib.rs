@@ -9,6 +9,7 @@
 
 mod address;
 mod authority;
+mod capacity_test;
 mod codec;
 mod descriptor;
 mod details;
@@ -29,6 +30,7 @@ mod secret;
 mod server;
 mod settings;
 mod signed;
+mod standing;
 mod store;
 mod subscriber;
 mod successor;
@@ -36,13 +38,18 @@ mod successor;
 mod tests;
 mod time;
 mod update;
+mod uplink;
 mod view;
 
 use std::{io, net::SocketAddr};
 
 pub use crate::{
     address::is_private_address,
-    authority::{Authority, AuthoritySettings, AuthorityStatus, Membership, RelaySet},
+    authority::{
+        Authority, AuthoritySettings, AuthorityStatus, DEFAULT_CAPACITY_TEST_INTERVAL, Membership,
+        RelaySet,
+    },
+    capacity_test::{LineRates, MAX_FIRST_TEST_BYTES, MAX_TEST_DURATION, TestOffer},
     details::{RelayDetails, is_control_character},
     exit_policy::{ExitPolicy, ExitRule, ParseRuleError},
     family::FamilySecret,
@@ -50,11 +57,12 @@ pub use crate::{
     publisher::{DescriptorSettings, Publisher, PublisherStatus},
     record::RelayRecord,
     roles::{Role, Roles},
-    server::Uplink,
     settings::{AuthorityAddress, DirectorySettings},
+    standing::{GuardShortfall, WeightLimit},
     store::{DirectoryStatus, load_current_settings, load_shared_authorities},
     subscriber::Subscriber,
     successor::{AuthoritySignature, Successor},
+    uplink::{DEFAULT_CAPACITY, Uplink},
     view::NetworkView,
 };
 

@@ -31,6 +31,11 @@ pub const UNVERIFIED_IPV4_FLAG: u32 = 4;
 pub const UNVERIFIED_IPV6_FLAG: u32 = 8;
 /// The entry does not list the relay, but says that the operator has excluded it.
 pub const DENIED_FLAG: u32 = 16;
+/// The weight is below the claim for lack of a capacity test, for its result, or for the cap on a
+/// family. These only inform the operator.
+pub const UNTESTED_FLAG: u32 = 32;
+pub const TEST_RESULT_FLAG: u32 = 64;
+pub const FAMILY_CAP_FLAG: u32 = 128;
 /// Hashing in batches keeps the encoded list, 0.6 MB for 6,500 relays, out of memory.
 const HASH_BATCH_SLOTS: usize = 128;
 

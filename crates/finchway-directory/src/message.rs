@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
+    TestOffer,
     codec::{decode_value, deserialize_bounded, encode_value},
     descriptor::SignedDescriptor,
     list::MAX_RELAYS,
@@ -68,6 +69,8 @@ pub enum Request {
     ),
     /// A restarted authority asks for the successors that the server has saved.
     GetSuccessors,
+    /// Asks an authority, or an authority asks a relay, to answer the chunks of a capacity test on this connection.
+    TestCapacity,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -110,6 +113,7 @@ pub enum Response {
         #[serde(deserialize_with = "deserialize_bounded::<_, _, { 2 * MAX_RELAYS }>")]
         Vec<RelayHistory>,
     ),
+    TestOffer(TestOffer),
 }
 
 /// A relay's age and downtime. The resolution keeps an authority's file from changing in every epoch.
@@ -142,7 +146,7 @@ impl Response {
 /// The requesting end of a connection.
 pub struct Connection {
     pub server: ServerAddress,
-    stream: TlsStream,
+    pub stream: TlsStream,
     /// The size of the last response on the wire.
     pub response_size: usize,
     /// Receives the size of the connection's packets when it is dropped.

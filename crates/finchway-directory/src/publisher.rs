@@ -1,9 +1,9 @@
 //! A relay's part of the directory: its descriptor, its onion keys and its cache of lists.
 
-pub mod bandwidth;
 mod monitor;
 pub mod onion_keys;
 mod publication;
+pub mod test_session;
 
 use std::{
     collections::BTreeMap,
@@ -17,21 +17,25 @@ use std::{
 
 use finchway_protocol::identity::{Identity, IdentityKey};
 use finchway_storage::DataDirectory;
-use finchway_transport::tls::TlsStream;
+use finchway_transport::tls::{Connector, TlsStream};
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, task::JoinSet};
 
 use self::{
-    bandwidth::{AdvertisedUplink, ObservedBandwidth, load_claim, save_claims},
-    monitor::monitor_descriptor,
+    monitor::{is_own_address, monitor_descriptor},
     onion_keys::{AcceptedKeys, OnionKeys},
     publication::{Acceptance, maintain_publications},
+    test_session::TestSessions,
 };
 use crate::{
-    DirectoryError, DirectorySettings, DirectoryStatus, ExitPolicy, FamilySecret, RelayDetails,
-    RelayRecord, Roles, Subscriber, Uplink,
+    DirectoryError, DirectorySettings, DirectoryStatus, ExitPolicy, FamilySecret, GuardShortfall,
+    RelayDetails, RelayRecord, Roles, Subscriber, Uplink, WeightLimit,
+    authority::weights::list_weight_limits,
+    capacity_test::{LineRates, TestGrant, TestMeter, measure_line},
     descriptor::{Descriptor, SignedDescriptor},
+    dialer::Dialer,
     family::FamilyProof,
     list::BAD_EXIT_FLAG,
     message::{Request, Response},
@@ -51,7 +55,7 @@ pub struct DescriptorSettings {
     pub addresses: Vec<SocketAddr>,
     pub roles: Roles,
     pub exit_policy: ExitPolicy,
-    /// In bytes per second. The default is the observed capacity of the [`Uplink`].
+    /// In bytes per second. The default is the claim of the [`Uplink`].
     pub advertised_bandwidth: Option<u64>,
     pub family_secret: Option<FamilySecret>,
     pub details: RelayDetails,
@@ -76,6 +80,14 @@ pub struct PublisherStatus {
     pub is_bad_exit: bool,
     /// The path selection weight after ramp and caps, in bytes per second.
     pub weight: Option<u64>,
+    /// What the relay claims, in bytes per second, and why its weight is lower.
+    #[serde(default)]
+    pub claimed_bandwidth: u64,
+    #[serde(default)]
+    pub weight_limits: Vec<WeightLimit>,
+    /// Empty if clients may choose the listed relay as a new guard.
+    #[serde(default)]
+    pub guard_shortfalls: Vec<GuardShortfall>,
     /// For each authority that has not accepted the descriptor, the reason.
     pub publication_errors: BTreeMap<Identity, String>,
     pub directory: DirectoryStatus,
@@ -94,7 +106,7 @@ struct PublisherState {
     is_withdrawn: AtomicBool,
     onion_keys: Mutex<OnionKeys>,
     uplink: Arc<dyn Uplink>,
-    observed_bandwidth: Arc<ObservedBandwidth>,
+    test_sessions: Mutex<TestSessions>,
     store: Arc<ListStore>,
     subscriber: Subscriber,
     server: Server,
@@ -114,7 +126,7 @@ impl Publisher {
         uplink: Arc<dyn Uplink>,
     ) -> Result<Self, DirectoryError> {
         settings.validate()?;
-        let store = ListStore::open(directory_settings, None, data_directory.clone())?;
+        let store = ListStore::open(directory_settings, None, data_directory)?;
         let subscriber =
             Subscriber::start_with_store(store.clone(), Some(identity_key.get_identity()));
         Ok(Self::start_with_store(
@@ -123,7 +135,6 @@ impl Publisher {
             store,
             subscriber,
             uplink,
-            data_directory,
         ))
     }
 
@@ -142,7 +153,6 @@ impl Publisher {
             state.store.clone(),
             state.subscriber.clone(),
             state.uplink.clone(),
-            None,
         ))
     }
 
@@ -152,24 +162,15 @@ impl Publisher {
         store: Arc<ListStore>,
         subscriber: Subscriber,
         uplink: Arc<dyn Uplink>,
-        data_directory: Option<Arc<DataDirectory>>,
     ) -> Self {
-        let listed_weight = store.get_view().get_weight(&identity_key.get_identity());
-        let previous_claim = (data_directory.as_deref().and_then(load_claim))
-            .or(listed_weight.filter(|_| settings.advertised_bandwidth.is_none()));
-        let settings = watch::Sender::new(settings);
-        let server_uplink = Arc::new(AdvertisedUplink {
-            uplink: uplink.clone(),
-            settings: settings.subscribe(),
-        });
         let state = Arc::new(PublisherState {
             identity_key: IdentityKey::from_seed(identity_key.as_seed()),
-            observed_bandwidth: ObservedBandwidth::start(uplink.clone(), previous_claim),
-            settings,
+            test_sessions: Mutex::new(TestSessions::new(uplink.clone(), store.timing)),
+            settings: watch::Sender::new(settings),
             is_withdrawn: AtomicBool::new(false),
             onion_keys: Mutex::new(OnionKeys::new(identity_key, store.get_network_time())),
             subscriber,
-            server: Server::for_relay(store.clone(), server_uplink),
+            server: Server::for_relay(store.clone(), uplink.clone()),
             connection_limiter: ConnectionLimiter::new(
                 MAX_CONNECTIONS,
                 store.get_settings().testing_network,
@@ -181,12 +182,6 @@ impl Publisher {
         let mut tasks = JoinSet::new();
         tasks.spawn(maintain_publications(state.clone()));
         tasks.spawn(monitor_descriptor(state.clone()));
-        if let Some(data_directory) = data_directory {
-            tasks.spawn(save_claims(
-                state.observed_bandwidth.clone(),
-                data_directory,
-            ));
-        }
         Self {
             _tasks: Arc::new(tasks),
             state,
@@ -228,6 +223,33 @@ impl Publisher {
     pub fn get_authority_addresses(&self) -> Vec<SocketAddr> {
         let authorities = &self.state.store.get_settings().authorities;
         authorities.iter().map(|server| server.address).collect()
+    }
+
+    /// Measures both directions of the relay's line against the first authority that answers, in a
+    /// random order. The uplink gets at most `max_uplink_rate` bytes per second.
+    pub async fn measure_line(&self, max_uplink_rate: Option<u64>) -> io::Result<LineRates> {
+        let store = &self.state.store;
+        let mut servers = store.get_settings().authorities.clone();
+        // The way to an authority on the same host does not cross the line.
+        servers.retain(|server| !is_own_address(server.address));
+        servers.shuffle(&mut rand::rng());
+        let connector = Connector::new(Some(&self.state.identity_key));
+        let mut dialer = Dialer::new(&connector, servers).count_traffic_in(store);
+        loop {
+            let connection = dialer.connect_next().await?;
+            let counter = store.metrics.traffic_bytes.clone();
+            let result = measure_line(connection, &connector, max_uplink_rate, counter).await;
+            if result.is_ok() || dialer.is_exhausted() {
+                return result;
+            }
+        }
+    }
+
+    /// Returns whether every authority runs on this host, so that [`Self::measure_line`] has no peer.
+    pub fn are_authorities_local(&self) -> bool {
+        self.get_authority_addresses()
+            .into_iter()
+            .all(is_own_address)
     }
 
     /// Returns the size of the packets of all directory connections that have ended.
@@ -278,16 +300,21 @@ impl Publisher {
     pub fn get_status(&self) -> PublisherStatus {
         let view = self.state.store.get_view();
         let identity = self.state.identity_key.get_identity();
-        let is_listed = self.is_listed();
+        let (is_listed, entry) = (self.is_listed(), view.get_entry(&identity));
+        let testing_network = self.state.store.get_settings().testing_network;
         PublisherStatus {
             is_listed,
             conflicting_addresses: view
                 .get_relay(&identity)
                 .filter(|record| !is_listed && self.state.has_other_addresses(record))
                 .map_or_else(Vec::new, |record| record.addresses.clone()),
-            is_bad_exit: view
-                .get_entry(&identity)
-                .is_some_and(|entry| entry.has_flag(BAD_EXIT_FLAG)),
+            is_bad_exit: entry.is_some_and(|entry| entry.has_flag(BAD_EXIT_FLAG)),
+            claimed_bandwidth: self.state.get_claim(),
+            weight_limits: entry.map_or_else(Vec::new, |entry| {
+                list_weight_limits(entry, view.get_time(), testing_network)
+            }),
+            guard_shortfalls: entry
+                .map_or_else(Vec::new, |entry| view.list_guard_shortfalls(entry)),
             weight: view.get_weight(&identity),
             publication_errors: self
                 .state
@@ -338,16 +365,19 @@ impl PublisherState {
         servers
     }
 
+    fn get_claim(&self) -> u64 {
+        let advertised_bandwidth = self.settings.borrow().advertised_bandwidth;
+        advertised_bandwidth.unwrap_or_else(|| self.uplink.get_claim())
+    }
+
     fn create_descriptor(&self) -> Descriptor {
+        let bandwidth = self.get_claim();
         let settings = self.settings.borrow();
         let identity = self.identity_key.get_identity();
         let family_proof = settings
             .family_secret
             .as_ref()
             .map(|secret| FamilyProof::new(secret, &identity));
-        let bandwidth = settings
-            .advertised_bandwidth
-            .unwrap_or_else(|| self.observed_bandwidth.get_claim());
         Descriptor {
             record: RelayRecord {
                 identity,
@@ -381,6 +411,13 @@ impl PublisherState {
 impl RequestHandler for PublisherState {
     fn may_serve_lists(&self) -> bool {
         self.subscriber.is_current()
+    }
+
+    fn grant_test(&self, peer: Peer) -> io::Result<TestGrant<impl TestMeter>> {
+        let authority = (peer.identity.filter(|_| self.server.is_authority(peer)))
+            .ok_or_else(|| io::Error::other("only an authority may test this relay"))?;
+        let max_rate = self.settings.borrow().advertised_bandwidth;
+        (self.test_sessions.lock()).grant_test(authority, max_rate.unwrap_or(u64::MAX))
     }
 
     async fn handle_request(&self, request: Request, peer: Peer) -> io::Result<Response> {

@@ -14,15 +14,14 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-pub use self::{
-    admission::ConnectionLimiter,
-    throttle::{DEFAULT_CAPACITY, Uplink},
-};
+pub use self::admission::ConnectionLimiter;
 use self::{
     encoder::Encoder,
     throttle::{MAX_CHUNK_SIZE, Throttle},
 };
 use crate::{
+    Uplink,
+    capacity_test::{TestGrant, TestMeter, answer_chunks},
     message::{
         EXCHANGE_TIMEOUT, IO_TIMEOUT, REFERRAL_CACHE_COUNT, Request, Response, encode_message,
         limit_time, read_request, write_bytes,
@@ -54,6 +53,9 @@ pub struct Peer {
 pub trait RequestHandler {
     /// Returns whether the node has replaced the lists from its disk, which may be old.
     fn may_serve_lists(&self) -> bool;
+
+    /// Returns the limits of a capacity test that `peer` drives, or why it may drive none.
+    fn grant_test(&self, peer: Peer) -> io::Result<TestGrant<impl TestMeter>>;
 
     fn handle_request(
         &self,
@@ -151,6 +153,15 @@ impl Server {
                 }
             }
             Request::GetSuccessors => Response::Successors(self.store.network.get_chain()),
+            Request::TestCapacity => match handler.grant_test(peer) {
+                Ok(grant) => {
+                    write_bytes(stream, &encode_message(&Response::TestOffer(grant.offer))).await?;
+                    return answer_chunks(stream, grant).await;
+                }
+                Err(error) => Response::Refused {
+                    reason: error.to_string(),
+                },
+            },
             request => handler
                 .handle_request(request, peer)
                 .await

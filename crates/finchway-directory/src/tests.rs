@@ -2,7 +2,7 @@
 
 mod amplification;
 mod authority_rules;
-mod bandwidth;
+mod capacity_tests;
 mod clocks;
 mod compatibility;
 mod denials;
@@ -28,4 +28,4 @@ mod service_descriptors;
 mod serving;
 mod store_selection;
 mod successors;
-mod synthetic;
+pub mod synthetic;

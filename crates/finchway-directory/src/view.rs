@@ -20,7 +20,7 @@ use self::{
     votes::{apply_network_limits, combine_denials, combine_lists},
 };
 use crate::{
-    DirectorySettings, RelayRecord,
+    DirectorySettings, GuardShortfall, RelayRecord,
     hidden::seeds::DailyValues,
     list::{Entry, SignedList, WEIGHT_UNIT, find_majority_time},
     position_weights::PositionWeights,
@@ -137,6 +137,11 @@ impl NetworkView {
     /// Returns whether an unlisted relay is one that most authorities have recently excluded.
     pub fn is_denied(&self, identity: &Identity) -> bool {
         self.denied_relays.contains(identity)
+    }
+
+    /// Returns why clients do not choose a listed relay as a new guard.
+    pub(crate) fn list_guard_shortfalls(&self, entry: &Entry) -> Vec<GuardShortfall> {
+        self.guard_thresholds.iter_shortfalls(entry).collect()
     }
 
     pub fn get_relay_count(&self) -> usize {

@@ -8,7 +8,6 @@ mod capacity;
 mod ledger;
 mod policy;
 mod pool;
-mod uplink;
 
 use std::{sync::Arc, time::Instant};
 
@@ -28,13 +27,11 @@ pub use self::{
     capacity::Limit,
     policy::CircuitRequest,
     pool::{Holder, Lease, Pool, UNIT_WEIGHT},
-    uplink::UplinkBound,
 };
 use self::{
-    capacity::{Capacity, UPLINK_RATE_PER_CIRCUIT},
+    capacity::{Capacity, MIN_ASSUMED_RATE},
     ledger::{Ledger, Usage},
     policy::{MAX_DESCRIPTORS_PER_CIRCUIT, Refusal, RefusalScope, RequestClass},
-    uplink::UplinkTests,
 };
 use crate::DaemonError;
 
@@ -119,7 +116,8 @@ pub struct Admission {
 
 struct State {
     ledger: Ledger,
-    uplink_tests: UplinkTests,
+    /// Without a capacity, the rate that the uplink has proved limits the circuits.
+    is_limited_to_proven_rate: bool,
     max_circuits: Option<usize>,
     serves_streams: bool,
 }
@@ -137,7 +135,7 @@ impl Admission {
             testing_network,
             state: Mutex::new(State {
                 ledger: Ledger::default(),
-                uplink_tests: UplinkTests::default(),
+                is_limited_to_proven_rate: false,
                 max_circuits,
                 serves_streams: true,
             }),
@@ -267,16 +265,9 @@ impl Admission {
         self.state.lock().serves_streams = serves_streams;
     }
 
-    pub fn set_testing(&self, is_testing_uplink: bool) {
-        self.state.lock().uplink_tests.is_running = is_testing_uplink;
-    }
-
-    pub fn set_tested_rate(&self, rate: u64) {
-        self.state.lock().uplink_tests.tested_rate = rate;
-    }
-
-    pub fn set_tested_bound(&self, bound: UplinkBound) {
-        self.state.lock().uplink_tests.bound = bound;
+    /// An endpoint has no peer for a test at its start, so it has proved nothing when its clients arrive.
+    pub fn limit_to_proven_rate(&self) {
+        self.state.lock().is_limited_to_proven_rate = true;
     }
 
     pub fn get_status(&self) -> AdmissionStatus {
@@ -291,23 +282,11 @@ impl Admission {
         }
     }
 
-    pub fn get_uplink_bound(&self) -> UplinkBound {
-        (self.state.lock().uplink_tests).compute_bound(self.data_path.get_uplink())
-    }
-
-    /// Returns the uplink rate by which new circuits are admitted.
+    /// Returns the uplink rate by which new circuits and TLS handshakes are admitted.
     pub fn get_admission_rate(&self) -> u64 {
-        let (UplinkBound::AtLeast(rate) | UplinkBound::Capacity(rate)) = self.get_uplink_bound();
-        self.get_snapshot(None).0.find_slowed_rate().unwrap_or(rate)
-    }
-
-    /// Returns the bound that paces TLS handshakes. An unproven `bandwidth_rate` may exceed the
-    /// line's rate, so at a node that `tests_uplink` it applies only while there are no circuits to delay.
-    pub fn get_handshake_bound(&self, tests_uplink: bool) -> UplinkBound {
-        let (tests, uplink) = (self.state.lock().uplink_tests, self.data_path.get_uplink());
-        (tests.find_unproven_bound(uplink, tests_uplink))
-            .filter(|_| self.get_circuit_count() > 0)
-            .unwrap_or_else(|| tests.compute_bound(uplink))
+        let capacity = self.get_snapshot(None).0.apply_saturation();
+        (capacity.uplink_rate)
+            .unwrap_or_else(|| self.data_path.get_uplink().get_rate().max(MIN_ASSUMED_RATE))
     }
 
     /// Returns whose share a connection from `address` counts against.
@@ -325,13 +304,6 @@ impl Admission {
             .ledger
             .incoming_connections
             .get_used_count()
-    }
-
-    /// Returns the uplink rate, in bytes per second, that the circuits and streams need if all of them wake.
-    pub fn compute_required_rate(&self) -> u64 {
-        let ledger = &self.state.lock().ledger;
-        let count = (ledger.circuits.get_used_count()).max(ledger.streams.get_used_count());
-        count as u64 * UPLINK_RATE_PER_CIRCUIT
     }
 
     /// Returns whether the share of `circuit` would not grow if other circuits' streams ended.
@@ -403,11 +375,12 @@ impl Admission {
         now: Instant,
     ) -> (Capacity, Usage) {
         let (load, uplink) = (self.data_path.get_load(), self.data_path.get_uplink());
-        let uplink_rate = state.uplink_tests.find_capacity(uplink);
+        let uplink_rate = uplink.get_capacity();
         let capacity = Capacity {
             uplink_rate,
             saturated_rate: uplink.get_saturated_rate(),
-            proven_rate: state.uplink_tests.find_proven_rate(uplink, uplink_rate),
+            proven_rate: (state.is_limited_to_proven_rate && uplink_rate.is_none())
+                .then(|| uplink.get_rate()),
             max_circuits: state.max_circuits,
             max_descriptors: self.max_descriptors,
             max_queue_memory: load.max_queue_memory,

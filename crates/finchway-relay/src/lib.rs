@@ -23,6 +23,8 @@ pub use crate::{
     admission::AdmissionStatus,
     endpoint::{AuthorizedClients, Endpoint, EndpointSettings, EndpointStatus},
     error::DaemonError,
-    relay::{ExitStatus, QuotaStartDay, QuotaStatus, Relay, RelaySettings, RelayStatus},
+    relay::{
+        ExitStatus, QuotaStartDay, QuotaStatus, Relay, RelaySettings, RelayStatus, load_line_rates,
+    },
     server::DEFAULT_SHUTDOWN_TIMEOUT,
 };

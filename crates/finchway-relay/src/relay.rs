@@ -5,6 +5,8 @@ mod endpoint_history;
 mod exit;
 mod gateway;
 mod known_relays;
+mod line_file;
+mod line_test;
 mod link_table;
 mod links;
 mod metrics;
@@ -16,15 +18,15 @@ mod stop_history;
 mod store;
 mod stream_destinations;
 mod uplink;
-mod uplink_test;
 
 use std::sync::Arc;
 
-use finchway_directory::{Publisher, PublisherStatus, Roles};
+use finchway_directory::{LineRates, Publisher, PublisherStatus, Roles};
 use finchway_protocol::reason::RefusalReason;
 use finchway_storage::DataDirectory;
 use finchway_transport::{
-    DataPathSettings, DataPathStatus, tls::Connector, window_withdrawal::WithdrawalStatus,
+    DataPathSettings, DataPathStatus, host_warnings::list_host_warnings, tls::Connector,
+    window_withdrawal::WithdrawalStatus,
 };
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
@@ -32,6 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     exit::ExitStatus,
+    line_file::load_line_rates,
     quota::{QuotaStartDay, QuotaStatus},
     settings::RelaySettings,
 };
@@ -61,6 +64,12 @@ pub struct RelayStatus {
     /// Present if the relay has, or has had, the exit role.
     pub window_withdrawal: Option<WithdrawalStatus>,
     pub publisher: PublisherStatus,
+    /// Present once the line has been tested.
+    #[serde(default)]
+    pub line: Option<LineRates>,
+    /// The settings of the host that hurt the relay's users.
+    #[serde(default)]
+    pub host_warnings: Vec<String>,
     pub data_path: DataPathStatus,
 }
 
@@ -75,11 +84,11 @@ impl Relay {
     ) -> Result<Self, DaemonError> {
         settings.validate()?;
         let identity_key = data_directory.load_or_create_identity_key()?;
-        let quota = Quota::load(
+        let quota = Arc::new(Quota::load(
             settings.monthly_quota,
             settings.quota_start_day,
             data_directory.clone(),
-        )?;
+        )?);
         let listeners = bind_listeners(&settings.listen)?;
         let testing_network = settings.directory.testing_network;
         let server = Server::start(
@@ -92,8 +101,12 @@ impl Relay {
             registry,
         )?;
         server.admission.set_serves_streams(settings.roles.exit);
+        server.admission.limit_to_proven_rate();
         enable_window_withdrawal(&server, &settings)?;
-        let uplink = Arc::new(SharedUplink::new(server.data_path.clone()));
+        let uplink = Arc::new(SharedUplink::new(server.data_path.clone(), quota.clone()));
+        if let Some(rates) = load_line_rates(data_directory.get_path()) {
+            uplink.assume_rates(rates);
+        }
         let publisher = Publisher::start(
             settings.directory.clone(),
             settings.to_descriptor_settings(),
@@ -110,7 +123,10 @@ impl Relay {
         let state = Arc::new(RelayState {
             identity: identity_key.get_identity(),
             connector: Connector::new(Some(&identity_key)),
-            known_relays: KnownRelays::load(publisher.get_subscriber().get_view(), data_directory),
+            known_relays: KnownRelays::load(
+                publisher.get_subscriber().get_view(),
+                data_directory.clone(),
+            ),
             endpoint_history: Default::default(),
             gateway: Default::default(),
             descriptor_store: Default::default(),
@@ -129,7 +145,7 @@ impl Relay {
         let tasks = &state.server.tasks;
         tasks.spawn_control(state.clone().follow_directory());
         tasks.spawn_control(state.clone().enforce_quota());
-        tasks.spawn_control(state.clone().test_uplink_on_demand());
+        tasks.spawn_control(state.clone().maintain_line_rates(data_directory));
         tasks.spawn_control(retest_full_uplink(state.clone()));
         tasks.spawn_control(state.exit_host.clone().purge_resolver_cache());
         start_accepting(&state, listeners, &identity_key);
@@ -151,12 +167,15 @@ impl Relay {
         if state.quota.get_level() != QuotaLevel::Available {
             admission.refusal_reason = Some(RefusalReason::Quota);
         }
+        let worker_threads = state.settings.read().data_path.worker_threads;
         RelayStatus {
             admission,
             quota: state.quota.get_status(),
             exit: state.get_exit_status(),
             window_withdrawal: state.server.data_path.get_withdrawal_status(),
             publisher: state.publisher.get_status(),
+            line: state.uplink.is_tested().then(|| state.uplink.get_rates()),
+            host_warnings: list_host_warnings(worker_threads),
             data_path: state.server.data_path.get_status(),
             roles: state.settings.read().roles,
         }

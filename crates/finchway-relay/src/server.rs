@@ -42,11 +42,11 @@ pub use self::{
     destination::{connect_destination, lacks_ipv6_route, lacks_route, report_shortage},
     stream::open_stream,
     tls_pacer::charge_outgoing_handshake,
-    uplink_retest::{RESULT_LIFETIME, retest_full_uplink, send_padding},
+    uplink_retest::retest_full_uplink,
 };
 use crate::{
     AdmissionStatus, DaemonError,
-    admission::{Admission, Holder, LinkLeases, UplinkBound},
+    admission::{Admission, Holder, LinkLeases},
     throttle::Throttle,
 };
 
@@ -149,10 +149,6 @@ pub struct Server {
     pub data_path: DataPath,
     pub admission: Admission,
     pub tasks: Tasks,
-    /// Notified when [`Self::compute_required_rate`] may have risen.
-    pub demand_increased: Notify,
-    /// Whether a task tests the uplink at those notifications.
-    pub tests_uplink: AtomicBool,
     /// Notified when a circuit or stream is refused for the uplink's capacity.
     pub uplink_exhausted: Notify,
     descriptors_scarce: Notify,
@@ -174,8 +170,6 @@ impl Server {
         Ok(Self {
             admission: Admission::new(data_path.clone(), max_circuits, testing_network)?,
             tasks: Tasks::start(settings.worker_threads).map_err(DaemonError::Workers)?,
-            demand_increased: Notify::new(),
-            tests_uplink: AtomicBool::new(false),
             uplink_exhausted: Notify::new(),
             descriptors_scarce: Notify::new(),
             stream_sweeps: Throttle::new(STREAM_SWEEP_INTERVAL),
@@ -191,26 +185,11 @@ impl Server {
         self.admission.set_max_circuits(max_circuits);
     }
 
-    /// Returns the uplink rate, in bytes per second, that the circuits or the TLS handshakes need.
-    pub fn compute_required_rate(&self) -> u64 {
-        let handshake_rate = self.tls_pacer.compute_required_rate();
-        self.admission.compute_required_rate().max(handshake_rate)
-    }
-
     /// Waits until the TLS handshake of a connection from `address` may start.
     async fn wait_for_tls_turn(&self, address: Holder) -> Result<(), RefusalReason> {
-        let get_bound = || {
-            self.admission
-                .get_handshake_bound(self.tests_uplink.load(Ordering::Relaxed))
-        };
-        // Without circuits there is nobody to delay, and maybe no link for testing the uplink.
-        if self.admission.get_circuit_count() == 0 && matches!(get_bound(), UplinkBound::AtLeast(_))
-        {
-            return Ok(());
-        }
-        self.demand_increased.notify_one();
         let holder = self.admission.get_holder(address);
-        self.tls_pacer.wait_for_turn(holder, get_bound).await
+        let uplink_rate = self.admission.get_admission_rate();
+        self.tls_pacer.wait_for_turn(holder, uplink_rate).await
     }
 
     /// Shortens the idle timeouts of the links if their descriptors may soon be needed.

@@ -98,6 +98,11 @@ fn read_cpu_time() -> Duration {
     (clock_gettime(ClockId::ProcessCPUTime).try_into()).expect("CPU time is not negative")
 }
 
+/// Returns how many cores' time the process may use, if a quota limits that.
+pub(crate) fn read_core_quota() -> Option<f64> {
+    read_lowest_quota(&list_cgroup_directories("cpu")).map(|quota| quota.core_count)
+}
+
 fn read_lowest_quota(directories: &[PathBuf]) -> Option<Quota> {
     (directories.iter())
         .filter_map(|directory| read_quota(directory))

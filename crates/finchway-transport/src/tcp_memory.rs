@@ -66,12 +66,15 @@ impl TcpMemoryMonitor {
 
 /// In pages.
 fn read_threshold() -> Option<u64> {
-    let thresholds = fs::read_to_string("/proc/sys/net/ipv4/tcp_mem").ok()?;
+    parse_threshold(&fs::read_to_string("/proc/sys/net/ipv4/tcp_mem").ok()?)
+}
+
+pub(crate) fn parse_threshold(thresholds: &str) -> Option<u64> {
     thresholds.split_whitespace().nth(1)?.parse().ok()
 }
 
 /// Returns the pages that TCP uses according to `/proc/net/protocols`, if it is under pressure.
-fn parse_usage_under_pressure(protocols: &str) -> Option<u64> {
+pub(crate) fn parse_usage_under_pressure(protocols: &str) -> Option<u64> {
     protocols.lines().find_map(
         |line| match Vec::from_iter(line.split_whitespace().take(5))[..] {
             ["TCP", _size, _socket_count, page_count, "yes"] => page_count.parse().ok(),

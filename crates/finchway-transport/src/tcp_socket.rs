@@ -34,7 +34,15 @@ fn create_raw_socket(address: SocketAddr) -> io::Result<Socket> {
         Type::STREAM.nonblocking(),
         None,
     )?;
-    if let Err(error) = socket.set_tcp_congestion(INITIAL_CONGESTION_CONTROL) {
+    select_initial_congestion_control(&socket);
+    Ok(socket)
+}
+
+/// Selects Reno, which neither paces nor leaves slow start before a loss.
+pub fn select_initial_congestion_control(socket: &impl AsFd) {
+    if let Err(error) =
+        socket2::SockRef::from(socket).set_tcp_congestion(INITIAL_CONGESTION_CONTROL)
+    {
         static WARNING: Once = Once::new();
         WARNING.call_once(|| {
             tracing::warn!(
@@ -43,7 +51,6 @@ fn create_raw_socket(address: SocketAddr) -> io::Result<Socket> {
             );
         });
     }
-    Ok(socket)
 }
 
 /// Connects to a stream's destination and offers it `window`.

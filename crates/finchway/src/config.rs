@@ -30,12 +30,13 @@ pub use self::{
 };
 
 /// The keys that a daemon reads only when it starts.
-const STARTUP_KEYS: [&str; 9] = [
+const STARTUP_KEYS: [&str; 10] = [
     "data_directory",
     "metrics_listen",
     "testing_network",
     "authorities",
     "listen",
+    "capacity_test_interval",
     "socks_listen",
     "scheduler",
     "worker_threads",

@@ -17,6 +17,7 @@ use tokio::{net::TcpListener, task::JoinSet, time::timeout};
 use super::{AuthorityState, limit_socket_count, probe::test_relay};
 use crate::{
     address::get_host_network,
+    capacity_test::{TestGrant, TestMeter},
     message::{IO_TIMEOUT, Request, Response, SERVER_FULL_KIND, limit_time},
     server::{ConnectionLimiter, Peer, RequestHandler},
     time::get_unix_time,
@@ -78,6 +79,11 @@ pub async fn accept_connections(state: Arc<AuthorityState>, listener: TcpListene
 impl RequestHandler for AuthorityState {
     fn may_serve_lists(&self) -> bool {
         self.is_serving()
+    }
+
+    fn grant_test(&self, peer: Peer) -> io::Result<TestGrant<impl TestMeter>> {
+        (peer.identity).ok_or_else(|| io::Error::other("expected an authenticated relay"))?;
+        self.test_allowance.lock().grant_test(peer.address)
     }
 
     /// Answers a publication after the reachability test, so that the operator sees its result.

@@ -45,6 +45,7 @@ pub async fn sign_lists(state: Arc<AuthorityState>) {
 pub fn sign_list(state: &AuthorityState, now: Instant, unix_time: UnixTime) {
     let (store, view) = (&state.store, state.store.get_view());
     let mut claims = state.table.lock().get_claims();
+    state.capacities.lock().update_claims(&mut claims);
     let is_view_fresh = view.get_time().abs_diff(unix_time) <= store.get_max_fresh_age();
     let previous_list = state.get_own_list();
     let previous_time = previous_list

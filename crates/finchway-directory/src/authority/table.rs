@@ -207,7 +207,7 @@ impl RelayTable {
                     .addresses
                     .iter()
                     .map(|address| address.ip())
-                    .filter(|address| listed_claim.flags & get_unverified_flag(*address) == 0)
+                    .filter(|address| listed_claim.is_address_verified(*address))
                     .collect(),
                 listed_claim,
             ),

@@ -58,6 +58,10 @@ fn list_source_addresses(state: &PublisherState) -> Vec<IpAddr> {
         .collect()
 }
 
+pub fn is_own_address(address: SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback() || find_source_address(address) == Some(address.ip())
+}
+
 /// Connecting a UDP socket looks up the route and sends nothing.
 fn find_source_address(destination: SocketAddr) -> Option<IpAddr> {
     let socket = Socket::new(Domain::for_address(destination), Type::DGRAM, None).ok()?;

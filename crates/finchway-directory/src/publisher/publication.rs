@@ -22,6 +22,7 @@ pub struct Acceptance {
 }
 
 pub async fn maintain_publications(state: Arc<PublisherState>) {
+    state.uplink.wait_for_rates().await;
     let create_task = |authority| {
         state.publications.lock().clear();
         maintain_publication(state.clone(), authority)

@@ -6,8 +6,8 @@ use finchway_scheduler::TokenBucket;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-/// The capacity, in bytes per second, that a relay assumes until it has measured one: 5 Mbit/s.
-pub const DEFAULT_CAPACITY: u64 = 625_000;
+use crate::Uplink;
+
 /// One TLS record.
 pub const MAX_CHUNK_SIZE: usize = 16 * 1024;
 /// One packet, after the TLS, TCP and IP headers.
@@ -19,26 +19,6 @@ const MIN_UPLINK_SHARE: f64 = 0.1;
 const TRAFFIC_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// In bytes per second. At a lower rate, a first download would not finish before its timeout.
 const MIN_RATE: f64 = 16_000.0;
-
-/// The relay's uplink, which directory responses share with the data path.
-pub trait Uplink: Send + Sync {
-    /// Returns the capacity in bytes per second, or `None` until one is measured or configured.
-    fn get_capacity(&self) -> Option<u64>;
-
-    /// Returns the rate of the same line's other direction, if that has been saturated.
-    fn get_downlink_rate(&self) -> Option<u64> {
-        None
-    }
-
-    /// Returns the bytes sent since the start. The default suits an emulated relay.
-    fn get_sent_bytes(&self) -> u64 {
-        0
-    }
-
-    /// Charges bytes that are written outside the data path to its pacer. `capacity` is the one
-    /// that their rate was derived from.
-    fn charge_bytes(&self, byte_count: usize, capacity: u64);
-}
 
 pub struct Throttle {
     uplink: Arc<dyn Uplink>,
@@ -68,7 +48,7 @@ impl Throttle {
 
     /// Waits for this connection's turn, and returns how many of `pending_size` bytes it may write.
     pub async fn reserve_chunk(&self, pending_size: usize) -> usize {
-        let capacity = self.uplink.get_capacity().unwrap_or(DEFAULT_CAPACITY);
+        let capacity = self.uplink.get_capacity();
         let rate = self.compute_rate(capacity as f64, Instant::now());
         let chunk_size = (rate * CHUNK_INTERVAL.as_secs_f64()) as usize;
         let chunk_size = chunk_size
@@ -110,15 +90,9 @@ mod tests {
     use super::*;
 
     impl Uplink for AtomicU64 {
-        fn get_capacity(&self) -> Option<u64> {
-            None
-        }
-
         fn get_sent_bytes(&self) -> u64 {
             self.load(Ordering::Relaxed)
         }
-
-        fn charge_bytes(&self, _: usize, _: u64) {}
     }
 
     #[test]

@@ -11,11 +11,11 @@ use finchway_protocol::identity::IdentityKey;
 
 use super::synthetic::{START, create_record, create_signers};
 use crate::{
-    FamilySecret, RelayRecord,
+    FamilySecret, RelayRecord, WeightLimit,
     authority::{
         history::HistoryTable,
         table::RelayTable,
-        weights::{Claim, assign_weights},
+        weights::{Claim, assign_weights, list_weight_limits},
     },
     descriptor::{Descriptor, SignedDescriptor},
     family::FamilyProof,
@@ -35,6 +35,7 @@ fn weigh_claims(claims: Vec<Claim>, testing_network: bool) -> Vec<u32> {
 
 fn create_claim(bandwidth: u64, age_days: u64, family: Option<u8>) -> Claim {
     Claim {
+        tested_rate: None,
         record: Arc::new(RelayRecord {
             family: family.map(|byte| [byte; 12]),
             ..create_record(0)
@@ -88,6 +89,40 @@ fn weights_are_ramped_and_capped_except_in_a_testing_network() {
     assert_eq!(
         weigh_claims(vec![create_claim(u64::MAX, 30, None); 20], false),
         [32_000; 20]
+    );
+}
+
+#[test]
+fn tested_relay_gets_at_most_eight_sevenths_of_its_result_and_no_other_cap_than_its_family() {
+    let create_tested = |bandwidth, tested_rate, age_days| Claim {
+        tested_rate,
+        ..create_claim(bandwidth, age_days, None)
+    };
+    let mut claims = vec![
+        create_tested(1_250_000_000, Some(1_100_000_000), 30),
+        create_tested(u64::MAX, Some(7_000_000), 30),
+        create_tested(u64::MAX, None, 30),
+        create_tested(8_000_000, Some(8_000_000), 0),
+        create_tested(50_000_000_000, Some(50_000_000_000), 30),
+    ];
+    claims.extend(vec![create_tested(5_000_000, Some(5_000_000), 30); 6000]);
+    let entries = assign_weights(&claims, START, false);
+    let results = entries[..5]
+        .iter()
+        .map(|entry| (entry.weight, list_weight_limits(entry, START, false)));
+    let age = WeightLimit::Age {
+        percent: 12,
+        remaining_hours: 168,
+    };
+    assert_eq!(
+        Vec::from_iter(results),
+        [
+            (1_250_000, vec![]),
+            (8000, vec![WeightLimit::TestResult]),
+            (125, vec![WeightLimit::Untested]),
+            (1000, vec![age]),
+            (3_473_236, vec![WeightLimit::FamilyCap]),
+        ]
     );
 }
 

@@ -23,7 +23,7 @@ use tokio::{
 use super::synthetic::{Signer, create_entry, create_record};
 use crate::{
     Authority, AuthorityAddress, AuthoritySettings, DescriptorSettings, DirectorySettings,
-    ExitPolicy, Publisher, RelayRecord, Roles, Subscriber, Uplink, list::SignedList,
+    ExitPolicy, Publisher, RelayRecord, Roles, Subscriber, TestOffer, Uplink, list::SignedList,
     time::UnixTime,
 };
 
@@ -133,8 +133,15 @@ impl FixedUplink {
 }
 
 impl Uplink for FixedUplink {
-    fn get_capacity(&self) -> Option<u64> {
-        Some(self.capacity)
+    fn get_capacity(&self) -> u64 {
+        self.capacity
+    }
+
+    fn create_test_offer(&self, _: u64) -> Option<TestOffer> {
+        Some(TestOffer {
+            max_rate: self.capacity,
+            safe_rate: self.capacity,
+        })
     }
 
     fn charge_bytes(&self, byte_count: usize, _: u64) {
@@ -157,6 +164,9 @@ pub struct Network {
     pub authority_hosts: Vec<Host>,
     pub relay_hosts: Vec<Host>,
     pub settings: DirectorySettings,
+    pub capacity_test_interval: Option<Duration>,
+    /// What each relay's line carries, whatever it claims.
+    pub relay_capacity: u64,
 }
 
 impl Network {
@@ -171,6 +181,8 @@ impl Network {
             authority_hosts,
             relay_hosts: create_hosts(relay_count),
             settings: DirectorySettings::new(authorities, true),
+            capacity_test_interval: None,
+            relay_capacity: 12_500_000,
         }
     }
 
@@ -178,6 +190,7 @@ impl Network {
         let host = &self.authority_hosts[index];
         let settings = AuthoritySettings {
             membership: Default::default(),
+            capacity_test_interval: self.capacity_test_interval,
             listen: host.address,
             directory: self.settings.clone(),
         };
@@ -217,7 +230,7 @@ impl Network {
     pub async fn start_relay(&self, index: usize) -> RunningRelay {
         let host = &self.relay_hosts[index];
         let settings = host.get_descriptor_settings();
-        let uplink = FixedUplink::new(12_500_000);
+        let uplink = FixedUplink::new(self.relay_capacity);
         let publisher =
             Publisher::start(self.settings.clone(), settings, &host.key, None, uplink).unwrap();
         RunningRelay {

@@ -2,6 +2,7 @@
 
 use super::synthetic::{START, create_record, create_signers, create_store, deliver_lists};
 use crate::{
+    GuardShortfall,
     list::{Entry, UNSTABLE_FLAG},
     time::HOUR_SECONDS,
 };
@@ -59,4 +60,35 @@ fn new_or_small_network_has_guards_at_once() {
 fn light_guards_stay_eligible_if_the_network_needs_their_capacity() {
     let groups = [(4, 0, 375, 0), (4, 0, 875, 0), (2, 0, 1875, 0)];
     assert_eq!(find_eligible_groups(groups), [true; 3]);
+}
+
+#[test]
+fn ineligible_relay_learns_all_that_it_lacks() {
+    let current_hour = (START / HOUR_SECONDS) as u32;
+    let create_entry = |index, weight, age_hours| {
+        Entry::new(
+            create_record(index).into(),
+            weight,
+            current_hour - age_hours,
+        )
+    };
+    let mut entries = Vec::from_iter((1..10).map(|index| create_entry(index, 9000, 9000)));
+    let entry = Entry {
+        flags: UNSTABLE_FLAG,
+        ..create_entry(0, 500, 100)
+    };
+    entries.push(entry.clone());
+    let (mut signers, settings) = create_signers(1);
+    let store = create_store(&settings);
+    deliver_lists(&store, &[signers[0].sign_entries(entries, START)], START);
+    let expected = [
+        GuardShortfall::Age {
+            remaining_hours: 92,
+        },
+        GuardShortfall::Uptime,
+        GuardShortfall::Weight {
+            min_weight: 2_000_000,
+        },
+    ];
+    assert_eq!(store.get_view().list_guard_shortfalls(&entry), expected);
 }

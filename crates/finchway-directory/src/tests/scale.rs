@@ -150,6 +150,7 @@ fn generate_claim(rng: &mut StdRng) -> Claim {
         record.exit_policy = rules.map(|rule| rule.parse().unwrap()).collect();
     }
     Claim {
+        tested_rate: None,
         record: Arc::new(record),
         flags: 0,
         bandwidth: 10_f64.powf(rng.random_range(5.5..7.7)) as u64,

@@ -14,6 +14,8 @@ use super::{
     synthetic::{create_store, deliver_lists},
 };
 use crate::{
+    authority::test_allowance::TestAllowance,
+    capacity_test::{TestGrant, TestMeter},
     message::{Connection, IO_TIMEOUT, Request, Response, encode_message, write_bytes},
     server::{ConnectionLimiter, Peer, RequestHandler, Server},
     store::ListStore,
@@ -26,6 +28,10 @@ struct ListsOnly;
 impl RequestHandler for ListsOnly {
     fn may_serve_lists(&self) -> bool {
         true
+    }
+
+    fn grant_test(&self, peer: Peer) -> io::Result<TestGrant<impl TestMeter>> {
+        TestAllowance::new(true).grant_test(peer.address)
     }
 
     async fn handle_request(&self, _: Request, _: Peer) -> io::Result<Response> {

@@ -3,7 +3,10 @@
 //! A guard is kept for months, so it needs a record of uptime and enough weight. Both thresholds are
 //! relative to the network: where all relays are equally new or slow, all are eligible.
 
-use crate::list::{Entry, UNSTABLE_FLAG};
+use crate::{
+    GuardShortfall,
+    list::{Entry, UNSTABLE_FLAG, WEIGHT_UNIT},
+};
 
 /// Older relays are eligible whatever the others' ages. Tor requires the same time.
 const SUFFICIENT_AGE_HOURS: u32 = 8 * 24;
@@ -16,6 +19,7 @@ const MAX_EXCLUDED_WEIGHT_PERCENT: u64 = 4;
 
 #[derive(Debug)]
 pub struct GuardThresholds {
+    current_hour: u32,
     requires_stability: bool,
     max_first_listed_hour: u32,
     min_weight: u32,
@@ -51,6 +55,7 @@ impl GuardThresholds {
             100 * excluded_weight > MAX_EXCLUDED_WEIGHT_PERCENT * total_weight
         });
         Self {
+            current_hour,
             requires_stability,
             max_first_listed_hour,
             // Relays of nearly equal weight are all eligible.
@@ -62,10 +67,23 @@ impl GuardThresholds {
     }
 
     pub fn is_eligible(&self, entry: &Entry) -> bool {
-        entry.record.roles.guard
-            && entry.first_listed_hour <= self.max_first_listed_hour
-            && !(self.requires_stability && entry.has_flag(UNSTABLE_FLAG))
-            && entry.weight >= self.min_weight
+        self.iter_shortfalls(entry).next().is_none()
+    }
+
+    pub fn iter_shortfalls(&self, entry: &Entry) -> impl Iterator<Item = GuardShortfall> + use<> {
+        let age_hours = self.current_hour.saturating_sub(entry.first_listed_hour);
+        let remaining_hours = SUFFICIENT_AGE_HOURS.saturating_sub(age_hours);
+        let min_weight = u64::from(self.min_weight) * WEIGHT_UNIT;
+        [
+            (!entry.record.roles.guard).then_some(GuardShortfall::Role),
+            (entry.first_listed_hour > self.max_first_listed_hour)
+                .then_some(GuardShortfall::Age { remaining_hours }),
+            (self.requires_stability && entry.has_flag(UNSTABLE_FLAG))
+                .then_some(GuardShortfall::Uptime),
+            (entry.weight < self.min_weight).then_some(GuardShortfall::Weight { min_weight }),
+        ]
+        .into_iter()
+        .flatten()
     }
 }
 

@@ -7,8 +7,9 @@ use finchway_protocol::identity::Identity;
 use crate::{
     address::{NetworkCounts, list_network_limits},
     list::{
-        BAD_EXIT_FLAG, Entry, SignedList, UNSTABLE_FLAG, UNVERIFIED_IPV4_FLAG,
-        UNVERIFIED_IPV6_FLAG, get_unverified_flag, select_majority_value,
+        BAD_EXIT_FLAG, Entry, FAMILY_CAP_FLAG, SignedList, TEST_RESULT_FLAG, UNSTABLE_FLAG,
+        UNTESTED_FLAG, UNVERIFIED_IPV4_FLAG, UNVERIFIED_IPV6_FLAG, get_unverified_flag,
+        select_majority_value,
     },
 };
 
@@ -90,6 +91,9 @@ fn count_votes(votes: &[&Entry], majority: usize) -> Option<Entry> {
         UNSTABLE_FLAG,
         UNVERIFIED_IPV4_FLAG,
         UNVERIFIED_IPV6_FLAG,
+        UNTESTED_FLAG,
+        TEST_RESULT_FLAG,
+        FAMILY_CAP_FLAG,
     ] {
         if !has_majority(&|vote| !vote.has_flag(flag)) {
             entry.flags |= flag;

@@ -11,12 +11,11 @@ use super::ledger::Usage;
 /// destinations and a first cell each still cross three hops within a second.
 pub const UPLINK_RATE_PER_CIRCUIT: u64 = 3584;
 
-/// Until the capacity is known, circuits may need this share of the rate that the uplink has delivered.
-/// The excess over 100% admits those that arrive gradually during an uplink test.
+/// Where tests have given only a lower bound of the capacity, circuits may need this share of it.
 const UNMEASURED_RATE_PERCENT: u64 = 125;
 
 /// 10 Mbit/s. A lower rate would delay bursts that nearly every relay can serve.
-const MIN_ASSUMED_RATE: u64 = 1_250_000;
+pub const MIN_ASSUMED_RATE: u64 = 1_250_000;
 
 /// A full uplink that carries less than this share of its capacity has slowed. The capacity follows only gradually.
 const OUTDATED_CAPACITY_PERCENT: u64 = 70;
@@ -63,7 +62,7 @@ pub struct Capacity {
     pub uplink_rate: Option<u64>,
     /// The throughput of an uplink that is full, whose `uplink_rate` may be unknown or outdated.
     pub saturated_rate: Option<u64>,
-    /// The rate that an unmeasured uplink has delivered. `None` if no test can raise the limits.
+    /// A lower bound of a relay's uplink, while there is no `uplink_rate`.
     pub proven_rate: Option<u64>,
     pub max_circuits: Option<usize>,
     pub max_descriptors: usize,

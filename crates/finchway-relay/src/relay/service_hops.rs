@@ -21,7 +21,6 @@ impl RelayState {
         request: &CreateRequest,
         circuit: Circuit,
     ) {
-        self.server.demand_increased.notify_one();
         if role == HopRole::GatewayOrStore {
             return self.answer_outer_handshake(request, circuit);
         }

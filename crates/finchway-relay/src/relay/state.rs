@@ -60,7 +60,7 @@ pub struct RelayState {
     pub descriptor_store: DescriptorStore,
     pub stop_history: StopHistory,
     pub stream_destinations: StreamDestinations,
-    pub quota: Quota,
+    pub quota: Arc<Quota>,
     pub uplink: Arc<SharedUplink>,
 }
 
@@ -265,7 +265,6 @@ impl Hop for RelayState {
         _: [u8; 32],
         _: Option<PendingAuthorization>,
     ) {
-        self.server.demand_increased.notify_one();
         self.answer_requests(circuit, position, None).await;
     }
 

@@ -97,12 +97,10 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
             is_loopback: self.is_loopback,
         };
         let result = (server.admission).admit_circuit(circuit_request, self.peer.holder);
-        match result {
-            Err(RefusalReason::UplinkTest) => server.demand_increased.notify_one(),
-            Err(RefusalReason::Bandwidth | RefusalReason::Streams) => {
-                server.uplink_exhausted.notify_waiters()
-            }
-            _ => {}
+        if let Err(RefusalReason::Bandwidth | RefusalReason::Streams | RefusalReason::UplinkTest) =
+            result
+        {
+            server.uplink_exhausted.notify_waiters();
         }
         let leases = match result {
             Err(reason)

@@ -59,7 +59,6 @@ pub fn open_stream(
     if server.is_shutting_down() {
         return stream.reject(ResetReason::Overloaded);
     }
-    server.demand_increased.notify_one();
     server.check_descriptors();
     let result = server.admission.admit_stream(circuit);
     if result.is_err() && server.admission.is_uplink_scarce_for_streams() {

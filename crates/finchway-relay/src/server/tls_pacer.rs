@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-use crate::admission::{Holder, Limit, Pool, UplinkBound};
+use crate::admission::{Holder, Limit, Pool};
 
 /// What either side sends for one connection, with packet headers. Most is the ML-KEM key share.
 const HANDSHAKE_WIRE_BYTES: usize = 2000;
@@ -38,14 +38,11 @@ const MAX_INTERVAL: Duration = Duration::from_micros(62_500);
 /// Exceeds the timer resolution, so that a fast uplink's handshakes wait for no timer.
 const MAX_PACING_ADVANCE: Duration = Duration::from_millis(4);
 
-/// The longest backlog at a known capacity. An initiator that is refused tries another node.
+/// The longest backlog. An initiator that is refused tries another node.
 const MAX_BACKLOG: Duration = Duration::from_secs(1);
 
-/// Ends a wait during which the uplink has proved slower than its backlog requires.
+/// Ends a wait that refusals have lengthened.
 const WAIT_TIMEOUT: Duration = Duration::from_millis(1500);
-
-/// The required rate serves the waiting handshakes this many times per second.
-const TURNOVER_RATE: u64 = 4;
 
 pub struct TlsPacer {
     waiting_handshakes: Pool,
@@ -76,26 +73,15 @@ impl TlsPacer {
         uplink.charge_external_bytes(REFUSAL_WIRE_BYTES, Instant::now().into_std());
     }
 
-    /// Returns the uplink rate, in bytes per second, at which the present backlog is short.
-    pub fn compute_required_rate(&self) -> u64 {
-        let backlog_bytes = self.waiting_handshakes.get_used_count() * HANDSHAKE_WIRE_BYTES;
-        backlog_bytes as u64 * TURNOVER_RATE * 100 / MAX_UPLINK_PERCENT
-    }
-
     /// Waits until the uplink has room for one more handshake, for at most [`WAIT_TIMEOUT`]. Fails
     /// at once beyond [`MAX_BACKLOG`], or if `holder` has its share of the backlog.
     pub async fn wait_for_turn(
         &self,
         holder: Option<Holder>,
-        get_bound: impl Fn() -> UplinkBound,
+        uplink_rate: u64,
     ) -> Result<(), RefusalReason> {
-        let max_backlog = match get_bound() {
-            UplinkBound::Capacity(rate) => {
-                let interval = compute_interval(rate, self.previous_refusal_count.load(Relaxed));
-                MAX_BACKLOG.div_duration_f64(interval) as usize
-            }
-            UplinkBound::AtLeast(_) => usize::MAX,
-        };
+        let interval = compute_interval(uplink_rate, self.previous_refusal_count.load(Relaxed));
+        let max_backlog = MAX_BACKLOG.div_duration_f64(interval) as usize;
         let _lease = self.waiting_handshakes.acquire_lease(
             holder,
             Limit::new(max_backlog, RefusalReason::ConnectionRate),
@@ -106,11 +92,10 @@ impl TlsPacer {
             if budget.get_tokens(now) < 0.0 {
                 sleep_until(budget.compute_ready_time(0.0, now).into()).await;
             }
-            let (UplinkBound::Capacity(rate) | UplinkBound::AtLeast(rate)) = get_bound();
             let refusal_count = self.refusal_count.swap(0, Relaxed);
             self.previous_refusal_count.store(refusal_count, Relaxed);
             budget.charge_tokens(
-                compute_interval(rate, refusal_count).as_secs_f64(),
+                compute_interval(uplink_rate, refusal_count).as_secs_f64(),
                 Instant::now().into_std(),
             );
         };
@@ -156,13 +141,13 @@ mod tests {
     use super::*;
 
     /// Starts 2,500 handshakes at once. Returns the delays, in ms, of the served and the refused ones.
-    async fn run_burst(get_bound: fn(Duration) -> UplinkBound) -> (Vec<u128>, Vec<u128>) {
+    async fn run_burst(uplink_rate: u64) -> (Vec<u128>, Vec<u128>) {
         let (pacer, started_at) = (Arc::new(TlsPacer::new()), Instant::now());
         let mut tasks = JoinSet::new();
         for _ in 0..2500 {
             let pacer = pacer.clone();
             tasks.spawn(async move {
-                let turn = pacer.wait_for_turn(None, || get_bound(started_at.elapsed()));
+                let turn = pacer.wait_for_turn(None, uplink_rate);
                 (turn.await, started_at.elapsed().as_millis())
             });
         }
@@ -179,33 +164,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_burst_is_spread_over_a_second_and_the_excess_is_refused_at_once() {
-        let (served_delays, refused_delays) = run_burst(|_| UplinkBound::Capacity(1_250_000)).await;
+        let (served_delays, refused_delays) = run_burst(1_250_000).await;
         // Two start within `MAX_PACING_ADVANCE`, and 250 wait. The timer rounds up by 1 ms.
         let expected_delays = [0, 0].into_iter().chain((5..=1001).step_by(4));
         assert_eq!(served_delays, Vec::from_iter(expected_delays));
         assert_eq!(refused_delays, [0; 2248]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_burst_waits_for_a_lower_bound_to_rise() {
-        let (served_delays, refused_delays) = run_burst(|_| UplinkBound::AtLeast(500_000)).await;
-        assert_eq!(served_delays.len(), 151);
-        assert_eq!(refused_delays, [1500; 2349]);
-
-        let (served_delays, _) = run_burst(|elapsed| match elapsed.as_millis() {
-            ..300 => UplinkBound::AtLeast(500_000),
-            _ => UplinkBound::AtLeast(125_000_000),
-        })
-        .await;
-        assert_eq!(served_delays.len(), 2500);
-    }
-
-    /// A known issue. See `journal/bugs/f54-refusals.md`.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "P5")]
-    async fn an_unmeasured_uplink_refuses_its_excess_at_once_too() {
-        let (_, refused_delays) = run_burst(|_| UplinkBound::AtLeast(500_000)).await;
-        let delay_ms = refused_delays.into_iter().max().unwrap();
-        assert!(delay_ms <= 10, "P5: a refusal took {delay_ms} ms");
     }
 }

@@ -6,8 +6,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Hop;
 
-/// As long as a measured capacity lasts.
-pub const RESULT_LIFETIME: Duration = Duration::from_secs(3600);
+const MAX_RETEST_DELAY: Duration = Duration::from_secs(3600);
 
 /// Enough that each peer receives a small part of the uplink's rate.
 const MAX_LINK_COUNT: usize = 32;
@@ -45,14 +44,14 @@ pub async fn retest_full_uplink(hop: Arc<impl Hop>) {
         delay = if get_capacity() > capacity + capacity / 8 {
             MIN_RETEST_DELAY
         } else {
-            RESULT_LIFETIME.min(4 * delay)
+            MAX_RETEST_DELAY.min(4 * delay)
         };
         sleep(delay).await;
     }
 }
 
 /// Returns after `POLL_INTERVAL`, because in a burst of new circuits most links are still opening.
-pub async fn send_padding(hop: &impl Hop) {
+async fn send_padding(hop: &impl Hop) {
     for link in hop.list_relay_links(MAX_LINK_COUNT) {
         link.send_padding(2 * POLL_INTERVAL);
     }

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use finchway_protocol::{
-    frame::{CircuitId, CircuitPurpose, CreateRequest, Frame},
-    handshake::Initiator,
+    frame::CircuitPurpose,
     reason::{ExtendFailure, RefusalReason, ResetReason, TeardownReason},
 };
 use finchway_relay::RelaySettings;
@@ -12,11 +11,11 @@ use finchway_transport::{
     Circuit,
     tls::{Connector, Service},
 };
-use tokio::{io::AsyncWriteExt, task::JoinSet, time::timeout};
+use tokio::io::AsyncWriteExt;
 
 use crate::support::{
-    Network, extend_circuit, get_failure, open_raw_link, run_with_timeout,
-    start_network_without_readmission, wait_until,
+    Network, extend_circuit, get_failure, run_with_timeout, start_network_without_readmission,
+    wait_until,
 };
 
 /// Builds circuits of `hop_count` hops for one client until a relay refuses one.
@@ -229,54 +228,6 @@ async fn resumes_stay_within_max_circuits_at_a_relay_that_can_hold_no_stream() {
         }
     }
     assert_eq!(circuits.len(), 5);
-}
-
-#[tokio::test]
-async fn idle_circuits_beyond_the_delivered_rate_cause_a_finite_uplink_test() {
-    let network = Network::start().await;
-    let (mut link, _) = open_raw_link(&network, 1).await;
-    let middle = network.relays[1].get_record();
-    let (_, handshake) = Initiator::start(&middle.identity, &middle.onion_key, 1).unwrap();
-    for index in 1..1000 {
-        link.queue_frame(&Frame::Create {
-            circuit_id: CircuitId(2 * index + 1),
-            request: CreateRequest {
-                position: 1,
-                purpose: CircuitPurpose::Normal,
-                handshake: handshake.clone(),
-            },
-        });
-    }
-    let mut receive_padding = async || {
-        link.queue_heartbeat();
-        let find_padding = link.find_frame(|frame| frame.get_circuit_id().filter(|id| id.0 == 0));
-        find_padding.await.unwrap()
-    };
-    run_with_timeout(async {
-        receive_padding().await;
-        while timeout(Duration::from_millis(500), receive_padding())
-            .await
-            .is_ok()
-        {}
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn tls_handshakes_beyond_the_delivered_rate_cause_an_uplink_test() {
-    let network = Network::start().await;
-    let (mut link, _) = open_raw_link(&network, 1).await;
-    let identity = network.relays[1].get_record().identity;
-    let address = network.relays[1].settings.listen[0];
-    let mut connections = JoinSet::new();
-    for _ in 0..200 {
-        connections.spawn(async move {
-            let connector = Connector::new(None);
-            connector.connect(address, identity, Service::Link).await
-        });
-    }
-    let find_padding = link.find_frame(|frame| frame.get_circuit_id().filter(|id| id.0 == 0));
-    run_with_timeout(find_padding).await.unwrap();
 }
 
 async fn build_standbys(network: &Network, count: usize) -> Vec<Circuit> {

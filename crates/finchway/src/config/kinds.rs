@@ -8,7 +8,8 @@ use finchway_config::{
     locate_invalid_setting,
 };
 use finchway_directory::{
-    AuthoritySettings, ExitPolicy, FamilySecret, Membership, RelayDetails, RelaySet, Roles,
+    AuthoritySettings, DEFAULT_CAPACITY_TEST_INTERVAL, ExitPolicy, FamilySecret, Membership,
+    RelayDetails, RelaySet, Roles,
 };
 use finchway_protocol::{identity::Identity, message::HopAddress};
 use finchway_relay::{
@@ -25,6 +26,9 @@ use super::{
 
 pub const DEFAULT_SOCKS_LISTEN: Address =
     Address(SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 9050));
+
+/// A relay answers few tests a day, so a shorter interval would only cause refusals.
+const MIN_CAPACITY_TEST_INTERVAL: TimeSpan = TimeSpan(std::time::Duration::from_mins(5));
 
 #[derive(Deserialize, Serialize)]
 pub struct RelayConfig {
@@ -218,6 +222,7 @@ pub struct AuthorityConfig {
     allowed_relays: Option<RelaySet>,
     #[serde(default)]
     bad_exits: RelaySet,
+    capacity_test_interval: Option<TimeSpan>,
 }
 
 impl KindConfig for AuthorityConfig {
@@ -225,6 +230,14 @@ impl KindConfig for AuthorityConfig {
     type Settings = AuthoritySettings;
 
     fn create_settings(config: &Config<Self>) -> Result<AuthoritySettings, ConfigError> {
+        let directory = config.common.create_directory_settings(&config.file)?;
+        let interval = config.kind.capacity_test_interval;
+        check_minimum(
+            &config.file,
+            "capacity_test_interval",
+            interval,
+            MIN_CAPACITY_TEST_INTERVAL,
+        )?;
         let settings = AuthoritySettings {
             listen: config.kind.listen.0,
             membership: Membership {
@@ -232,7 +245,9 @@ impl KindConfig for AuthorityConfig {
                 allowed_relays: config.kind.allowed_relays.clone(),
                 bad_exits: config.kind.bad_exits.clone(),
             },
-            directory: config.common.create_directory_settings(&config.file)?,
+            capacity_test_interval: (interval.map(TimeSpan::as_duration))
+                .or((!directory.testing_network).then_some(DEFAULT_CAPACITY_TEST_INTERVAL)),
+            directory,
         };
         check_ports(&config.file, "listen", [settings.listen.port()])?;
         let data_directory = &config.common.data_directory;

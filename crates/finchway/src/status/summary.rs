@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use finchway_config::{Rate, Size, TimeSpan};
-use finchway_directory::DirectoryStatus;
+use finchway_directory::{DirectoryStatus, GuardShortfall, PublisherStatus, WeightLimit};
 use finchway_metrics::Metrics;
 use finchway_relay::{AdmissionStatus, RelayStatus};
 use finchway_transport::window_withdrawal::{WindowPrivilege, WithdrawalStatus};
@@ -64,10 +64,11 @@ pub fn format_title(report: &StatusReport) -> String {
 
 /// Omits the rows that are constant, or that name other nodes.
 pub fn format_log_line(report: &StatusReport, interval: &Interval) -> String {
-    const LABELS: [&str; 11] = [
+    const LABELS: [&str; 12] = [
         "State",
         "Exit",
         "Roles",
+        "Host",
         "Directory",
         "Monthly quota",
         "Sending",
@@ -165,6 +166,15 @@ fn append_relay_rows(rows: &mut Vec<Row>, relay: &RelayStatus) {
         Row::new("Roles", format!("{}; {listing}", join_items(roles)))
             .warn_if(!publisher.is_listed),
     );
+    if publisher.is_listed {
+        rows.extend([create_guard_row(publisher), create_claim_row(publisher)]);
+    }
+    let line = relay.line.map_or_else(
+        || "not tested".to_owned(),
+        |line| format!("uplink {}, downlink {}", line.uplink, line.downlink),
+    );
+    rows.push(Row::new("Line", line));
+    rows.extend((relay.host_warnings.iter()).map(|warning| Row::new_warning("Host", warning)));
     if !publisher.conflicting_addresses.is_empty() {
         let addresses = join_items(
             publisher
@@ -206,6 +216,34 @@ fn append_relay_rows(rows: &mut Vec<Row>, relay: &RelayStatus) {
         );
         rows.push(Row::new("Monthly quota", text).warn_if(percent >= 100.0));
     }
+}
+
+fn create_guard_row(publisher: &PublisherStatus) -> Row {
+    let shortfalls = publisher
+        .guard_shortfalls
+        .iter()
+        .map(|shortfall| match *shortfall {
+            GuardShortfall::Role => r#""guard" in roles"#.to_owned(),
+            GuardShortfall::Age { remaining_hours } => {
+                format!("up to {remaining_hours} h more in the list")
+            }
+            GuardShortfall::Uptime => "less downtime over the last week".to_owned(),
+            GuardShortfall::Weight { min_weight } => {
+                format!("a weight of {:.1}", Rate::from_bytes_per_second(min_weight))
+            }
+        });
+    match publisher.guard_shortfalls.is_empty() {
+        true => Row::new("Guard", "yes"),
+        false => Row::new("Guard", format!("no; it needs {}", join_items(shortfalls))),
+    }
+}
+
+fn create_claim_row(publisher: &PublisherStatus) -> Row {
+    let claim = Rate::from_bytes_per_second(publisher.claimed_bandwidth);
+    let limits = (publisher.weight_limits.iter()).map(|limit| format!("; {limit}"));
+    let text = format!("{claim:.1}{}", String::from_iter(limits));
+    Row::new("Claimed weight", text)
+        .warn_if(publisher.weight_limits.contains(&WeightLimit::TestResult))
 }
 
 fn create_withdrawal_row(status: &WithdrawalStatus) -> Row {

@@ -17,6 +17,8 @@ fn status_describes_every_kind_of_daemon() {
             "3 relays; current lists from 1 of 1 authorities",
         ),
         ("exit0", "exit; listed with weight"),
+        ("exit0", r#"no; it needs "guard" in roles"#),
+        ("guard0", "Guard              yes"),
         ("client0", "streams 1"),
         ("service", &server.to_string()),
     ] {

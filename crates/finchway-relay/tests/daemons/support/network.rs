@@ -213,6 +213,7 @@ async fn start_authority(data_directory: Arc<DataDirectory>) -> (Authority, Dire
     let (_reservation, address) = reserve_address();
     let directory = DirectorySettings::new(vec![AuthorityAddress { address, identity }], true);
     let settings = AuthoritySettings {
+        capacity_test_interval: None,
         membership: Default::default(),
         listen: address,
         directory: directory.clone(),

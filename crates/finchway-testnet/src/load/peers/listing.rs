@@ -133,10 +133,4 @@ async fn answer_tests(
 
 struct UnpacedUplink;
 
-impl Uplink for UnpacedUplink {
-    fn get_capacity(&self) -> Option<u64> {
-        None
-    }
-
-    fn charge_bytes(&self, _byte_count: usize, _: u64) {}
-}
+impl Uplink for UnpacedUplink {}

@@ -1,0 +1,111 @@
+//! Limits the padding that an authority exchanges with new relays, which test their lines against it.
+//!
+//! Anybody can create an identity, so the limits count connections by host and in total.
+
+use std::{collections::HashMap, io, net::IpAddr, time::Duration};
+
+use finchway_scheduler::TokenBucket;
+use ipnet::IpNet;
+use tokio::time::Instant;
+
+use crate::{
+    address::get_host_network,
+    capacity_test::{
+        FIRST_TEST_CONNECTION_COUNT, MAX_FIRST_BYTES, MAX_TEST_DURATION, TestGrant, TestMeter,
+        TestOffer,
+    },
+};
+
+/// Half of a whole test, since a test's connections get unequal shares.
+const MAX_CONNECTION_BYTES: u64 = MAX_FIRST_BYTES;
+/// Two tests for each of the eight relays that a host may have.
+const MAX_HOST_CONNECTION_COUNT: usize = 16 * FIRST_TEST_CONNECTION_COUNT;
+const HOST_INTERVAL: Duration = Duration::from_hours(24);
+/// A test a minute, or 100 at once. Abuse thus costs at most 8.5 Mbit/s in the long run.
+const CONNECTIONS_PER_SECOND: f64 = FIRST_TEST_CONNECTION_COUNT as f64 / 60.0;
+const MAX_CONNECTION_BURST: f64 = FIRST_TEST_CONNECTION_COUNT as f64 * 100.0;
+
+pub struct TestAllowance {
+    /// All relays of a testing network may start together, on one host.
+    testing_network: bool,
+    connections: TokenBucket,
+    host_counts: HashMap<IpNet, usize>,
+    interval_started_at: Instant,
+}
+
+/// The bytes that a connection may still send and receive.
+pub struct RemainingBytes(u64);
+
+impl TestAllowance {
+    pub fn new(testing_network: bool) -> Self {
+        let now = Instant::now();
+        Self {
+            testing_network,
+            connections: TokenBucket::new(
+                CONNECTIONS_PER_SECOND,
+                MAX_CONNECTION_BURST,
+                now.into_std(),
+            ),
+            host_counts: HashMap::new(),
+            interval_started_at: now,
+        }
+    }
+
+    pub fn grant_test(&mut self, address: IpAddr) -> io::Result<TestGrant<RemainingBytes>> {
+        let now = Instant::now();
+        if !self.testing_network {
+            self.charge_connection(get_host_network(address), now)?;
+        }
+        Ok(TestGrant {
+            offer: TestOffer {
+                max_rate: u64::MAX,
+                safe_rate: u64::MAX,
+            },
+            deadline: now + MAX_TEST_DURATION,
+            meter: RemainingBytes(MAX_CONNECTION_BYTES),
+        })
+    }
+
+    fn charge_connection(&mut self, host: IpNet, now: Instant) -> io::Result<()> {
+        if now - self.interval_started_at >= HOST_INTERVAL {
+            (self.host_counts, self.interval_started_at) = (HashMap::new(), now);
+        }
+        if self.host_counts.get(&host) >= Some(&MAX_HOST_CONNECTION_COUNT) {
+            return Err(io::Error::other(format!(
+                "{host} has used its {MAX_HOST_CONNECTION_COUNT} test connections of this day"
+            )));
+        }
+        if !self.connections.try_charge_tokens(1.0, now.into_std()) {
+            return Err(io::Error::other("too many relays are testing their lines"));
+        }
+        *self.host_counts.entry(host).or_default() += 1;
+        Ok(())
+    }
+}
+
+impl TestMeter for RemainingBytes {
+    fn reserve_chunk(&mut self, chunk_bytes: u64, reply_bytes: u64) -> Option<Duration> {
+        self.0 = self.0.checked_sub(chunk_bytes + reply_bytes)?;
+        Some(Duration::ZERO)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn connections_are_limited_for_each_host_and_in_total() {
+        let mut allowance = TestAllowance::new(false);
+        let mut count_grants = |host_index| {
+            let address = IpAddr::from([192, 0, 2, host_index]);
+            (0..1000)
+                .filter(|_| allowance.grant_test(address).is_ok())
+                .count()
+        };
+        let counts = [0, 0, 1, 2, 3, 4, 5, 6, 7].map(&mut count_grants);
+        assert_eq!(counts, [64, 0, 64, 64, 64, 64, 64, 16, 0]);
+        tokio::time::sleep(HOST_INTERVAL).await;
+        assert_eq!(count_grants(0), 64);
+    }
+}

@@ -1,0 +1,142 @@
+//! Capacity tests between real authorities and publishers, and the limits of both ends.
+
+use std::{io, sync::Arc, time::Duration};
+
+use finchway_protocol::identity::IdentityKey;
+use finchway_transport::tls::Connector;
+use prometheus_client::metrics::counter::Counter;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::fixture::{FixedUplink, Host, Network, wait_until};
+use crate::{
+    TestOffer, WeightLimit,
+    capacity_test::{
+        MAX_FIRST_BYTES, MAX_FIRST_TEST_BYTES, TestMeter, measure_line, measure_relay,
+    },
+    message::{
+        Connection, MAX_SMALL_MESSAGE_SIZE, Request, Response, encode_message, read_request,
+        write_bytes,
+    },
+    publisher::test_session::TestSessions,
+    time::Timing,
+};
+
+async fn request_test(key: Option<&IdentityKey>, host: &Host) -> io::Result<Connection> {
+    let mut connection = Connection::open(&Connector::new(key), host.get_server_address()).await?;
+    let response = connection.send_request(&Request::TestCapacity, MAX_SMALL_MESSAGE_SIZE);
+    match response.await? {
+        Response::TestOffer(_) => Ok(connection),
+        response => Err(response.into_error()),
+    }
+}
+
+#[tokio::test]
+async fn weight_of_a_liar_falls_to_its_tested_rate_and_stays_there_after_a_restart() {
+    let mut network = Network::new(1, 1);
+    network.capacity_test_interval = Some(Duration::from_hours(1));
+    network.relay_capacity = 200_000;
+    let authority = network.start_authority(0).await;
+    let relay = network.start_relay(0).await;
+    let get_status = || relay.publisher.get_status();
+    wait_until("the test has lowered the weight", || {
+        get_status().weight_limits == [WeightLimit::TestResult]
+    })
+    .await;
+    let weight = get_status().weight.unwrap();
+    assert_eq!(get_status().claimed_bandwidth, 1_000_000);
+    assert!(weight <= 230_000, "the weight is {weight}");
+
+    drop(authority);
+    network.finish_authority(0, true).await;
+    let authority = network.start_authority(0).await;
+    let identity = network.relay_hosts[0].key.get_identity();
+    let get_weight = || authority.get_handle().0.get_view().get_weight(&identity);
+    wait_until("the relay is listed again", || get_weight().is_some()).await;
+    assert_eq!(get_weight(), Some(weight));
+}
+
+#[tokio::test]
+async fn relay_that_invents_its_replies_gets_no_result() {
+    let host = Host::new();
+    let _listener = host
+        .listen(async |mut accepted| {
+            read_request(&mut accepted.stream).await.unwrap();
+            let offer = Response::TestOffer(TestOffer {
+                max_rate: 1_000_000,
+                safe_rate: 0,
+            });
+            let bytes = [encode_message(&offer), vec![0; 10_000]].concat();
+            write_bytes(&mut accepted.stream, &bytes).await.unwrap();
+            _ = accepted.stream.read_to_end(&mut Vec::new()).await;
+        })
+        .await;
+    let result = measure_relay(&Connector::new(None), host.get_server_address(), 0).await;
+    assert!(result.unwrap_err().to_string().contains("differs"));
+}
+
+#[tokio::test]
+async fn first_test_is_bounded_and_its_traffic_is_counted() {
+    let network = Network::new(1, 1);
+    let _authority = network.start_authority(0).await;
+    let connector = Connector::new(Some(&network.relay_hosts[0].key));
+    let server = network.authority_hosts[0].get_server_address();
+    let mut connection = Connection::open(&connector, server).await.unwrap();
+    let counter = Counter::default();
+    connection.traffic_counter = Some(counter.clone());
+    let rates = measure_line(connection, &connector, Some(100_000), counter.clone());
+    assert!((1..=100_000).contains(&rates.await.unwrap().uplink.rate));
+    // The TLS handshakes alone take under 30 kB, and one round of each direction more than that.
+    assert!((50_000..MAX_FIRST_TEST_BYTES).contains(&counter.get()));
+}
+
+#[tokio::test]
+async fn authority_ends_a_test_at_its_limit_of_bytes_and_refuses_an_anonymous_one() {
+    let network = Network::new(1, 1);
+    let _authority = network.start_authority(0).await;
+    let host = &network.authority_hosts[0];
+    assert!(request_test(None, host).await.is_err());
+
+    let connection = request_test(Some(&network.relay_hosts[0].key), host);
+    let stream = &mut connection.await.unwrap().stream;
+    let (mut reply, mut reply_bytes) = (vec![0; u16::MAX.into()], 0);
+    while stream.write_all(&[0, 0, 255, 255]).await.is_ok()
+        && stream.read_exact(&mut reply).await.is_ok()
+    {
+        reply_bytes += reply.len() as u64;
+        assert!(reply_bytes <= MAX_FIRST_BYTES);
+    }
+    assert!(reply_bytes > 0);
+}
+
+#[tokio::test]
+async fn only_an_authority_may_test_a_relay() {
+    let network = Network::new(1, 2);
+    let _relay = network.start_relay(0).await;
+    let host = &network.relay_hosts[0];
+    for key in [None, Some(&network.relay_hosts[1].key)] {
+        let error = request_test(key, host).await.err().unwrap();
+        assert!(error.to_string().contains("only an authority"), "{error}");
+    }
+    (request_test(Some(&network.authority_hosts[0].key), host).await).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn relay_paces_a_test_and_limits_its_connections_and_repetitions() {
+    let uplink: Arc<FixedUplink> = FixedUplink::new(1_000_000);
+    let mut sessions = TestSessions::new(uplink, Timing::PUBLIC);
+    let [first, second] = [(); 2].map(|()| IdentityKey::generate().get_identity());
+    let grants = (0..20).map_while(|_| sessions.grant_test(first, u64::MAX).ok());
+    let mut grants = Vec::from_iter(grants);
+    assert_eq!(grants.len(), 8);
+    assert!(sessions.grant_test(second, u64::MAX).is_err());
+    grants[0].meter.reserve_chunk(100, 1_020_000);
+    let delay = grants[1].meter.reserve_chunk(100, 100).unwrap();
+    assert!((990..=1000).contains(&delay.as_millis()), "{delay:?}");
+
+    let mut results = Vec::new();
+    for authority in [first, first, first, first, second] {
+        tokio::time::sleep(crate::MAX_TEST_DURATION).await;
+        results.push(sessions.grant_test(authority, u64::MAX).is_ok());
+    }
+    assert_eq!(results, [true, true, true, false, true]);
+}
