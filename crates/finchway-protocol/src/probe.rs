@@ -17,10 +17,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-pub use self::slowdown::{SlowdownAction, SlowdownDetector};
-use self::{
-    bulk_gaps::{BulkGaps, DEGRADED_TOLERATED_GAP},
-    round_trip::RoundTrip,
+use self::{bulk_gaps::DEGRADED_TOLERATED_GAP, round_trip::RoundTrip};
+pub use self::{
+    bulk_gaps::BulkGaps,
+    slowdown::{SlowdownAction, SlowdownDetector},
 };
 use crate::{
     ProtocolError,
@@ -178,11 +178,18 @@ impl Prober {
         self.bulk_gaps.record_bulk(now);
     }
 
-    /// Like [`Self::expect_bulk`], for a transfer that has moved here. Its rate is not known yet.
-    pub fn expect_transfer(&mut self, now: Instant) {
-        self.bulk_gaps = BulkGaps::default();
+    /// Like [`Self::expect_bulk`], for a transfer that has moved here. Its rate is not known yet,
+    /// unless it returns to this circuit with the `previous_gaps` of one that still worked.
+    pub fn expect_transfer(&mut self, previous_gaps: Option<BulkGaps>, now: Instant) {
+        self.bulk_gaps = (self.last_bulk_input_at.and(previous_gaps)).unwrap_or_default();
         self.transfer_moved_at = Some(now);
         self.expect_bulk(now);
+    }
+
+    /// Returns the gaps of the bulk input, if that is still arriving in time.
+    pub fn get_timely_gaps(&self, now: Instant) -> Option<BulkGaps> {
+        let gap = now - self.last_bulk_input_at?;
+        (!self.is_stalled && gap < self.bulk_gaps.compute_tolerated_gap()).then_some(self.bulk_gaps)
     }
 
     /// Returns whether the circuit carried bulk shortly before its current wait, or else its latest input.

@@ -213,7 +213,15 @@ impl CircuitSet {
         let is_primary = self.primary.iter().any(|primary| primary.id == id);
         // Streams return to a circuit that has recovered only if they could leave it again.
         let may_return = health == CircuitHealth::Responsive && path.has_slow_move(now);
-        if let Some(circuit) = self.iter_mut().find(|circuit| circuit.id == id) {
+        let mut circuits = self.primary.iter_mut().chain(&mut self.standby);
+        if let Some(circuit) = circuits.find(|circuit| circuit.id == id) {
+            if let Some(home_route) = &mut self.home_route {
+                match (health, circuit.stalled_at) {
+                    (CircuitHealth::Stalled, _) => home_route.record_failure(&circuit.route, now),
+                    (_, Some(time)) => home_route.record_stall_end(&circuit.route, now - time),
+                    (_, None) => {}
+                }
+            }
             circuit.health = health;
             circuit.stalled_at =
                 (health == CircuitHealth::Stalled).then(|| circuit.stalled_at.unwrap_or(now));
@@ -300,7 +308,7 @@ impl CircuitSet {
         let primary = self.primary.insert(circuits.remove(0));
         let home_route =
             (self.home_route).get_or_insert_with(|| HomeRoute::new(primary.route.clone()));
-        if primary.is_healthy() && home_route.record_primary(&primary.route) {
+        if primary.is_healthy() && home_route.record_primary(&primary.route, now) {
             // Only a stall reverses this move. The previous circuit is healthy, and would win any race.
             self.move_deadline = None;
         }

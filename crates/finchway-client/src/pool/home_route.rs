@@ -1,10 +1,13 @@
 //! The route on which a group's streams started, and when a long transfer returns to it.
 //!
-//! An outage moves all transfers to the relays that still work, where they would stay and share
+//! A fault moves all transfers to the relays that still work, where they would stay and share
 //! less bandwidth. Returning restores their spread without measuring a route, so no relay can steer
 //! it. See `journal/home-routes.md`.
 
-use std::time::{Duration, Instant};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
 use crate::{backoff::add_jitter, route::Route};
 
@@ -12,69 +15,91 @@ use crate::{backoff::add_jitter, route::Route};
 const MIN_RETURN_DELAY: Duration = Duration::from_secs(2);
 /// In a long outage, the attempts are apart by its duration divided by this.
 const OUTAGE_DIVISOR: u32 = 10;
+/// A failure this soon after a return belongs to the previous outage, so that a transfer returns
+/// ever more rarely to a route that keeps stalling.
+const MIN_RECOVERY_DURATION: Duration = Duration::from_secs(10);
+/// A stall ends once the circuit has delivered its queued cells. One that outlasts the timeout of a
+/// teardown shows a relay that works but has become slow.
+const MAX_BRIEF_STALL: Duration = Duration::from_secs(4);
 
 pub struct HomeRoute {
     route: Route,
     state: HomeState,
+    /// When the latest outage began.
+    failed_at: Option<Instant>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum HomeState {
-    /// The streams use the route, or have left it for a stall. That may be a slow relay's fault,
-    /// which a new circuit would not show, so they do not return.
-    Intact,
-    /// A circuit over the route was torn down, or had a hop that is shutting down.
-    Failed { since: Instant },
+    /// The streams use the route, or have left it although it works.
+    Intact { returned_at: Option<Instant> },
+    /// A circuit over the route was torn down, had a hop that is shutting down, or stalled.
+    Failed,
     /// As `Failed`, and the streams move as soon as a healthy circuit has the route.
-    Returning { since: Instant },
+    Returning,
+    /// The route is slow, which a new circuit would not show. The streams do not return.
+    Degraded,
 }
 
 impl HomeRoute {
     pub fn new(route: Route) -> Self {
         Self {
             route,
-            state: HomeState::Intact,
+            state: HomeState::Intact { returned_at: None },
+            failed_at: None,
         }
     }
 
     /// Returns the route while the streams are to move to it.
     pub fn get_return_route(&self) -> Option<&Route> {
-        matches!(self.state, HomeState::Returning { .. }).then_some(&self.route)
+        (self.state == HomeState::Returning).then_some(&self.route)
     }
 
     /// Returns when the next attempt to return is due, if the group's circuits do not change.
     pub fn compute_return_time(&self, now: Instant) -> Option<Instant> {
-        let outage = now - self.get_failure_time()?;
+        let outage = now - self.failed_at.filter(|_| self.has_failed())?;
         Some(now + add_jitter(MIN_RETURN_DELAY.max(outage / OUTAGE_DIVISOR)))
     }
 
     pub fn record_failure(&mut self, route: &Route, now: Instant) {
-        if self.route.has_same_relays(route) {
-            let since = self.get_failure_time().unwrap_or(now);
-            self.state = HomeState::Failed { since };
+        if !self.route.has_same_relays(route) {
+            return;
+        }
+        if let HomeState::Intact { returned_at } = self.state
+            && returned_at.is_none_or(|time| now - time >= MIN_RECOVERY_DURATION)
+        {
+            self.failed_at = Some(now);
+        }
+        self.state = HomeState::Failed;
+    }
+
+    /// Records that a circuit over `route` answers again after a stall of `duration`.
+    pub fn record_stall_end(&mut self, route: &Route, duration: Duration) {
+        if self.has_failed() && self.route.has_same_relays(route) {
+            self.state = match duration > MAX_BRIEF_STALL {
+                true => HomeState::Degraded,
+                false => HomeState::Failed,
+            };
         }
     }
 
     pub fn start_return(&mut self) {
-        if let Some(since) = self.get_failure_time() {
-            self.state = HomeState::Returning { since };
+        if self.has_failed() {
+            self.state = HomeState::Returning;
         }
     }
 
     /// Records that the streams are on a healthy circuit over `route`. Returns whether that
     /// completes a return.
-    pub fn record_primary(&mut self, route: &Route) -> bool {
-        self.route.has_same_relays(route)
-            && matches!(
-                std::mem::replace(&mut self.state, HomeState::Intact),
-                HomeState::Returning { .. }
-            )
+    pub fn record_primary(&mut self, route: &Route, now: Instant) -> bool {
+        if !self.route.has_same_relays(route) || matches!(self.state, HomeState::Intact { .. }) {
+            return false;
+        }
+        let returned_at = Some(now);
+        mem::replace(&mut self.state, HomeState::Intact { returned_at }) == HomeState::Returning
     }
 
-    fn get_failure_time(&self) -> Option<Instant> {
-        match self.state {
-            HomeState::Intact => None,
-            HomeState::Failed { since } | HomeState::Returning { since } => Some(since),
-        }
+    fn has_failed(&self) -> bool {
+        matches!(self.state, HomeState::Failed | HomeState::Returning)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_protocol::{frame::Demand, stream::MAX_UNCONFIRMED_BYTES};
+use finchway_protocol::{frame::Demand, probe::BulkGaps, stream::MAX_UNCONFIRMED_BYTES};
 use finchway_scheduler::priority::LOW_RATE_BYTES_PER_SECOND;
 
 use super::client_end::StreamEvent;
@@ -47,6 +47,8 @@ pub(crate) struct StreamTraffic {
     received_at: Instant,
     /// [`StreamEvent::Blocked`] is in effect for the current attachment.
     is_blocked: bool,
+    /// During a move from a circuit whose bulk input was timely: the gaps of that input.
+    pub previous_gaps: Option<Box<BulkGaps>>,
 }
 
 /// The stream's data, in either direction, in consecutive cells of a backlogged circuit.
@@ -71,6 +73,7 @@ impl StreamTraffic {
             expects_data: false,
             received_at: now,
             is_blocked: false,
+            previous_gaps: None,
         }
     }
 

@@ -19,7 +19,8 @@ const TIME_CONSTANT: Duration = Duration::from_secs(1);
 /// Relays may still treat a circuit as bulk for this long after its last bulk cell.
 const BULK_MEMORY: Duration = Duration::from_secs(2);
 
-pub(super) struct BulkGaps {
+#[derive(Clone, Copy)]
+pub struct BulkGaps {
     /// Each gap is weighted by its length.
     mean_gap: Duration,
     /// Not yet in the mean: after a one-way cut, a loss probe of TCP can still deliver one late cell.

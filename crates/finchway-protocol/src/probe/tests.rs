@@ -169,10 +169,34 @@ fn loss_during_a_short_burst_is_noticed_within_a_second() {
 #[test]
 fn moved_transfer_may_wait_a_second_for_its_first_receipt() {
     let mut path = Path::new();
-    path.ends[0].expect_transfer(path.now);
+    path.ends[0].expect_transfer(None, path.now);
     path.delay_ms = Some(500);
     path.send_cell(0, Some(false));
     assert_eq!(path.find_stall(2000), None);
+}
+
+#[test]
+fn transfer_keeps_its_tolerated_gap_only_when_it_returns_from_a_working_circuit() {
+    let receive_bulk = |path: &mut Path, cell_count| {
+        for _ in 0..cell_count {
+            path.send_cell(0, Some(true));
+            assert_eq!(path.find_stall(20), None);
+        }
+    };
+    for (is_return, silence_ms, expects_short_gap) in
+        [(true, 0, true), (true, 200, false), (false, 0, false)]
+    {
+        let (mut previous_path, mut path) = (Path::new(), Path::new());
+        receive_bulk(&mut previous_path, 300);
+        previous_path.find_stall(silence_ms);
+        let gaps = previous_path.ends[1].get_timely_gaps(previous_path.now);
+        receive_bulk(&mut path, usize::from(is_return));
+        path.find_stall(3000);
+        path.ends[1].expect_transfer(gaps, path.now);
+        receive_bulk(&mut path, 5);
+        path.delay_ms = None;
+        assert_eq!(path.find_stall(300).is_some(), expects_short_gap);
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use finchway_transport::{CircuitHealth, StreamEvent};
 
 use super::simulation::{SILENT, STOPPED, Simulation};
 use crate::{
-    pool::event::{CircuitEvent, Event},
+    pool::event::{CircuitEvent, CircuitId, Event},
     status::CircuitState,
 };
 
@@ -147,17 +147,49 @@ fn only_a_transfer_returns_to_its_route_after_an_outage() {
     }
 }
 
+/// Stalls the stream's circuit for `duration_seconds`, and returns that circuit.
+fn stall_circuit(simulation: &mut Simulation, duration_seconds: f64) -> Option<CircuitId> {
+    let circuit_id = simulation.streams[0].circuit_id;
+    simulation.send_circuit_event(0, STALLED);
+    simulation.advance_time(duration_seconds);
+    assert_ne!(simulation.streams[0].circuit_id, circuit_id);
+    let event = CircuitEvent::Health(CircuitHealth::Responsive);
+    simulation.send_event(Event::Circuit(circuit_id.unwrap(), event));
+    circuit_id
+}
+
 #[test]
-fn transfer_does_not_return_to_a_route_that_has_only_stalled() {
+fn only_a_transfer_returns_after_a_stall_and_only_after_a_brief_one() {
+    for (is_transfer, stall_seconds, expects_return) in
+        [(true, 1.0, true), (true, 5.0, false), (false, 1.0, false)]
+    {
+        let mut simulation = start_with_stream();
+        if is_transfer {
+            simulation.send_stream_event(0, StreamEvent::SustainedBulk);
+        }
+        let circuit_id = stall_circuit(&mut simulation, stall_seconds);
+        for wait_seconds in [3.5, 30.0] {
+            simulation.advance_time(wait_seconds);
+            let has_returned = simulation.streams[0].circuit_id == circuit_id;
+            assert_eq!(has_returned, expects_return);
+        }
+    }
+}
+
+#[test]
+fn returns_to_a_route_that_keeps_stalling_become_rare() {
     let mut simulation = start_with_stream();
     simulation.send_stream_event(0, StreamEvent::SustainedBulk);
-    let circuit_id = simulation.streams[0].circuit_id.unwrap();
-    simulation.send_circuit_event(0, STALLED);
-    simulation.advance_time(1.0);
-    let event = CircuitEvent::Health(CircuitHealth::Responsive);
-    simulation.send_event(Event::Circuit(circuit_id, event));
-    simulation.advance_time(30.0);
-    assert_ne!(simulation.streams[0].circuit_id, Some(circuit_id));
+    let (relays, mut return_count) = (simulation.get_relays(0), 0);
+    for second in 0..400 {
+        if simulation.get_relays(0) == relays {
+            stall_circuit(&mut simulation, 1.0);
+            return_count += u32::from(second >= 300);
+        } else {
+            simulation.advance_time(1.0);
+        }
+    }
+    assert!((1..=8).contains(&return_count), "{return_count} returns");
 }
 
 #[test]

@@ -23,7 +23,10 @@ impl Sessions {
         forwarder: &mut Forwarder,
         context: &mut Context,
     ) {
-        self.detach_stream(key, forwarder, context);
+        self.streams[key].traffic.previous_gaps = (self.detach_stream(key, forwarder, context))
+            .and_then(|attachment| forwarder.get_monitor(attachment.channel))
+            .and_then(|monitor| monitor.prober.get_timely_gaps(context.now))
+            .map(Box::new);
         if circuit.worker == context.index {
             return self.complete_transfer(key, circuit.key, arrival, forwarder, context);
         }
@@ -72,6 +75,7 @@ impl Sessions {
     ) {
         let (channel, id) = (attachment.channel, attachment.id);
         let (is_transfer, now) = (self.streams[key].traffic.is_transfer(), context.now);
+        let previous_gaps = (self.streams[key].traffic.previous_gaps.take()).map(|gaps| *gaps);
         let multiplexer = forwarder
             .get_multiplexer(channel)
             .expect("the circuit ends here");
@@ -79,7 +83,7 @@ impl Sessions {
         multiplexer.monitor.is_standby = false;
         // The receipt for a transfer's `Open` or `Opened` can return in a bulk cell.
         if is_transfer {
-            multiplexer.monitor.prober.expect_transfer(now);
+            (multiplexer.monitor.prober).expect_transfer(previous_gaps, now);
             // In small cells, the repeated data would take many turns of a progress floor.
             multiplexer.last_credit_wait.get_or_insert_default();
         }
