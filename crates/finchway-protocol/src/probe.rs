@@ -17,11 +17,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use self::{bulk_gaps::DEGRADED_TOLERATED_GAP, round_trip::RoundTrip};
 pub use self::{
     bulk_gaps::BulkGaps,
     slowdown::{SlowdownAction, SlowdownDetector},
 };
+use self::{bulk_gaps::DEGRADED_TOLERATED_GAP, round_trip::RoundTrip};
 use crate::{
     ProtocolError,
     liveness::compute_delay_allowance,

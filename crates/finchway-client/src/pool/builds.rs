@@ -18,7 +18,7 @@ use crate::{
     backoff::add_jitter,
     error::StreamError,
     policy::{LinkState, RouteSelection},
-    route::{FarEnd, Route},
+    route::{FarEnd, Route, Step},
 };
 
 /// How often a group without a route looks for one, besides after each change of the network.
@@ -58,7 +58,7 @@ pub fn return_to_home_route(state: &mut State, id: GroupId) {
     if !state.groups[id].may_return_home() {
         return;
     }
-    state.groups[id].circuits.start_return();
+    state.groups[id].circuits.start_return(state.now);
     circuits::update_group(state, id, None);
     let (Some(group), now) = (state.groups.get(id), state.now) else {
         return;
@@ -175,7 +175,10 @@ fn plan_build(state: &mut State, id: GroupId, priority: Priority) {
     } = select_route(state, id, priority);
     state.groups[id].builds.set_blocking_error(blocking_error);
     if let Some(route) = route {
-        start_build(state, id, route, priority);
+        let second_route = select_second_route(state, id, &route, priority);
+        for route in [route].into_iter().chain(second_route) {
+            start_build(state, id, route, priority);
+        }
     } else {
         let delay = match (priority, retry_time) {
             (Priority::Standby, None) => STANDBY_RETRY_INTERVAL,
@@ -195,6 +198,28 @@ fn plan_build(state: &mut State, id: GroupId, priority: Priority) {
     if priority == Priority::Standby {
         leave_route_over_both_guards(state, id);
     }
+}
+
+/// When both circuits have stalled, either guard may be one of two failed relays. So the first
+/// attempt, over `route`, races one through another guard and another middle.
+fn select_second_route(
+    state: &mut State,
+    id: GroupId,
+    route: &Route,
+    priority: Priority,
+) -> Option<Route> {
+    let (group, now) = (&state.groups[id], state.now);
+    if !group.circuits.has_two_stalls() || !group.builds.is_empty() {
+        return None;
+    }
+    let mut request = group.create_route_request(priority, LOW_PRIORITY_PROBE_DELAY, now);
+    let middle_steps = group.circuits.iter().map(|circuit| Step {
+        from: Some(circuit.route.get_relay(HopRole::Guard).identity),
+        ..route.get_step_to(HopRole::Middle)
+    });
+    request.stalled_steps = Vec::from_iter(middle_steps.chain([route.get_step_to(HopRole::Guard)]));
+    let selection = (state.policy).select_route(&mut state.paths[group.path_id], &request, now);
+    (selection.route).filter(|_| selection.blocking_error.is_none())
 }
 
 /// No standby is disjoint from a primary whose middle is the other guard. So its streams move to the

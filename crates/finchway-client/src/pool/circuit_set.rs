@@ -104,6 +104,10 @@ impl CircuitSet {
         (self.primary.iter()).any(|primary| primary.stalled_at.is_some() && !primary.is_obsolete)
     }
 
+    pub fn has_two_stalls(&self) -> bool {
+        self.iter().filter_map(|circuit| circuit.stalled_at).count() == 2
+    }
+
     pub fn has_had_standby(&self) -> bool {
         self.has_had_standby
     }
@@ -151,8 +155,11 @@ impl CircuitSet {
         self.home_route.as_ref()?.compute_return_time(now)
     }
 
-    pub fn start_return(&mut self) {
-        self.home_route.iter_mut().for_each(HomeRoute::start_return);
+    /// Does nothing unless the limit on moves lets the streams leave the route again at once.
+    pub fn start_return(&mut self, now: Instant) {
+        if self.move_limit.get_tokens(now) >= MOVE_BURST_SIZE {
+            self.home_route.iter_mut().for_each(HomeRoute::start_return);
+        }
     }
 
     /// Returns the route to which the streams are returning, if no circuit has it.
@@ -260,13 +267,7 @@ impl CircuitSet {
             primary.active_at = Some(now);
         }
         let previous_id = self.primary.as_ref().map(|primary| primary.id);
-        if new_circuit.is_some()
-            && self
-                .iter()
-                .filter(|circuit| circuit.stalled_at.is_some())
-                .count()
-                == 2
-        {
+        if new_circuit.is_some() && self.has_two_stalls() {
             self.next_third_circuit_time = now + THIRD_CIRCUIT_INTERVAL;
         }
         let circuits = [self.primary.take(), self.standby.take(), new_circuit];

@@ -123,6 +123,34 @@ fn stream_leaves_two_stalled_circuits_before_their_teardown_once_in_a_while() {
 }
 
 #[test]
+fn failure_of_one_guard_and_two_middles_costs_at_most_one_overdue_handshake() {
+    for has_primary_lost_guard in [true, false].repeat(10) {
+        let mut simulation = start_with_stream();
+        // Handshakes lower the stall timeout to its minimum of 350 ms.
+        (1..8).for_each(|user_index| _ = simulation.open_stream(user_index));
+        let [primary_guard, primary_middle, _] = simulation.get_relays(0);
+        simulation.send_circuit_event(0, STALLED);
+        let [standby_guard, standby_middle, _] = simulation.get_relays(0);
+        let (failed_guard, working_middle) = match has_primary_lost_guard {
+            true => (primary_guard, primary_middle),
+            false => (standby_guard, standby_middle),
+        };
+        for middle in simulation.collect_hops(1) {
+            if middle != working_middle {
+                simulation.faults.insert(middle, SILENT);
+            }
+        }
+        // The link to the guard has not timed out yet, so only its handshakes are late.
+        simulation.paused_guards.insert(failed_guard);
+        simulation.send_circuit_event(0, STALLED);
+        simulation.advance_time(0.95);
+        assert!(simulation.streams[0].is_open);
+        assert_ne!(simulation.get_relay(0, HopRole::Guard), failed_guard);
+        assert_eq!(simulation.get_relay(0, HopRole::Middle), working_middle);
+    }
+}
+
+#[test]
 fn only_a_transfer_returns_to_its_route_after_an_outage() {
     for (role, fault) in [
         (HopRole::Guard, SILENT),

@@ -47,6 +47,8 @@ pub struct Simulation {
     pub pool: Pool,
     pub now: Instant,
     pub faults: HashMap<Identity, ExtendFailure>,
+    /// Guards whose links stay open, and that answer no circuit request.
+    pub paused_guards: HashSet<Identity>,
     /// Links whose first node reports that the second is unreachable.
     pub broken_links: HashSet<(Identity, Identity)>,
     /// Links whose first node has a firewall that answers with a TCP reset.
@@ -125,6 +127,7 @@ impl Simulation {
             pool: Pool::new(settings, sample.clone(), now),
             now,
             faults: HashMap::new(),
+            paused_guards: HashSet::new(),
             broken_links: HashSet::new(),
             rejected_links: HashSet::new(),
             link_delays: HashMap::new(),
@@ -434,7 +437,7 @@ impl Simulation {
             .is_some_and(|from| self.rejected_links.contains(&(from, step.to)))
         {
             fault = Some(&STOPPED);
-        } else if delay > Some(&duration) {
+        } else if delay > Some(&duration) || self.paused_guards.contains(&step.to) {
             fault = Some(&SILENT);
         } else if (fault == Some(&FULL)
             && self.has_move_reserve
