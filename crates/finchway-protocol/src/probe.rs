@@ -207,6 +207,15 @@ impl Prober {
         }
     }
 
+    /// Like [`Self::request_probe`], for a circuit that its streams have left. The receipt yields a
+    /// round trip although the circuit has just carried bulk, unless cells of that may still be queued.
+    pub fn request_timed_probe(&mut self, now: Instant) {
+        if !self.has_stale_cells() {
+            self.bulk_gaps.forget_bulk();
+        }
+        self.request_probe(now);
+    }
+
     /// Like [`Self::request_probe`], but its timeout is no stall until a message waits too. Otherwise
     /// a short pause of a relay would move all of its idle streams at once.
     pub fn request_idle_probe(&mut self, now: Instant) {

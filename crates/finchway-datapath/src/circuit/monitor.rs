@@ -300,7 +300,7 @@ impl Monitor {
 
     pub fn start_comparison(&mut self, round_trip: Duration, now: Instant) {
         self.comparison = Some(round_trip);
-        self.prober.request_probe(now);
+        self.prober.request_timed_probe(now);
     }
 
     /// A transfer that has to return waits behind the stale cells that it left. So it moves only to a
@@ -698,6 +698,19 @@ mod tests {
         let check_at = monitor.poll_timeout().unwrap();
         assert_eq!(check_at, wake_at + TEARDOWN_CHECK_DELAY);
         assert!(monitor.handle_timeout(check_at).is_some());
+    }
+
+    #[test]
+    fn standby_that_a_transfer_has_just_left_can_be_verified() {
+        let now = Instant::now();
+        let mut monitor = Monitor::new(true, now);
+        let key = crate::table::Table::new().insert(());
+        monitor.prober.expect_bulk(now);
+        monitor.protect_circuit(CircuitToken([0; 16]), Some(Address { worker: 0, key }), now);
+        monitor.start_comparison(Duration::from_millis(300), now);
+        send_probe(&mut monitor, now);
+        let finding = monitor.handle_receipt(1, 0, now + Duration::from_millis(80));
+        assert!(matches!(finding, Ok(Some(Finding::FasterThan(..)))));
     }
 
     #[test]

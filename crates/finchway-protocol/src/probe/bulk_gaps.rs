@@ -61,6 +61,10 @@ impl BulkGaps {
         self.mean_gap = INITIAL_MEAN_GAP;
     }
 
+    pub fn forget_bulk(&mut self) {
+        self.last_bulk_at = None;
+    }
+
     pub fn is_recent(&self, time: Instant) -> bool {
         self.last_bulk_at
             .is_some_and(|bulk_at| time - bulk_at < BULK_MEMORY)
