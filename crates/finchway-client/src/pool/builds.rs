@@ -40,8 +40,8 @@ pub fn plan_next_build(state: &mut State) -> bool {
         return true;
     };
     let mut start_time = group.get_build_time(priority);
-    if group.is_optional_repair(priority) {
-        start_time = start_time.max(state.retry_budget.get_repair_time(state.now));
+    if let Some(repair) = group.classify_repair(priority) {
+        start_time = start_time.max(state.retry_budget.get_repair_time(repair, state.now));
     }
     if start_time > state.now {
         state

@@ -100,9 +100,8 @@ impl CircuitSet {
         self.primary.as_ref().is_some_and(Circuit::is_healthy)
     }
 
-    /// Returns until when the streams stay on the primary, if that has stalled.
-    pub fn get_stall_delay_end(&self) -> Option<Instant> {
-        (self.primary.as_ref()?.stalled_at).map(|_| self.move_time)
+    pub fn has_stalled_primary(&self) -> bool {
+        (self.primary.iter()).any(|primary| primary.stalled_at.is_some() && !primary.is_obsolete)
     }
 
     pub fn has_two_stalls(&self) -> bool {

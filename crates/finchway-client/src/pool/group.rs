@@ -13,6 +13,7 @@ use super::{
     build_set::BuildSet,
     circuit_set::{CircuitSet, MAX_SHARED_RELAY_COUNT},
     event::{CircuitId, StreamId},
+    retry_budget::Repair,
 };
 use crate::{
     policy::RouteRequest,
@@ -190,8 +191,6 @@ impl Group {
     pub fn get_build_time(&self, priority: Priority) -> Instant {
         if priority != Priority::Standby {
             let retry_time = self.builds.get_retry_time();
-            let retry_time = (self.circuits.get_stall_delay_end())
-                .map_or(retry_time, |time| time.max(retry_time));
             return (self
                 .circuits
                 .get_third_circuit_time(self.get_min_shared_count()))
@@ -207,10 +206,16 @@ impl Group {
             .max(standby_time.unwrap_or(self.standby_time))
     }
 
-    /// Returns whether a build of `priority` waits for the end of a backoff.
-    pub fn is_optional_repair(&self, priority: Priority) -> bool {
-        priority == Priority::Spare
-            || (priority == Priority::Standby && self.circuits.has_had_standby())
+    /// Returns the kind of repair that a build of `priority` is, or `None` if it cannot wait.
+    pub fn classify_repair(&self, priority: Priority) -> Option<Repair> {
+        match priority {
+            Priority::Spare => Some(Repair::Spare),
+            Priority::Standby => self.circuits.has_had_standby().then_some(Repair::Standby),
+            _ => self
+                .circuits
+                .has_stalled_primary()
+                .then_some(Repair::Stream),
+        }
     }
 
     /// Returns whether the group carries a long transfer on a healthy circuit.

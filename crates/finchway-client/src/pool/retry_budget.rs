@@ -1,8 +1,8 @@
 //! Delays a client's repairs after timeouts that no single relay explains.
 //!
 //! Such timeouts suggest a congested line that many clients share. Each further circuit adds
-//! handshakes to that line, and can keep it congested after the fault has ended.
-//! See `journal/retry-budget.md`.
+//! handshakes, heartbeats and probes to that line, and can keep it congested after the fault has
+//! ended. See `journal/retry-budget.md`.
 
 use std::time::{Duration, Instant};
 
@@ -12,14 +12,24 @@ use crate::backoff::add_jitter;
 
 /// A teardown follows its fault by this long, so teardowns that are closer had simultaneous causes.
 const CORRELATION_WINDOW: Duration = Duration::from_secs(3);
-/// The bounds of the delay from the latest timeout to the next standby or spare. With its jitter and
-/// a build, the longer one fits the 10 s in which a network has to recover from a fault.
-const MIN_DELAY: Duration = Duration::from_secs(2);
-const MAX_DELAY: Duration = Duration::from_secs(4);
+/// The bounds of the delay from the latest timeout to the next standby. A congested line takes
+/// about 12 s to deliver the resumes and the data that a fault has held up.
+const MIN_DELAY: Duration = Duration::from_secs(16);
+const MAX_DELAY: Duration = Duration::from_secs(32);
 /// The delay doubles at most this often, because one fault ends many circuits.
 const MIN_DOUBLING_INTERVAL: Duration = Duration::from_secs(2);
 /// Leaves half of the second within which a stream has to make progress.
 const MOVE_DELAY: Duration = Duration::from_millis(500);
+
+/// A build that can wait. Earlier variants wait less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Repair {
+    /// A further circuit for streams whose circuit has stalled and is not yet torn down.
+    Stream,
+    /// A standby for a group that has had one.
+    Standby,
+    Spare,
+}
 
 #[derive(Default)]
 pub struct RetryBudget {
@@ -33,7 +43,9 @@ struct Backoff {
     /// The delay without jitter, and when it last doubled.
     delay: Duration,
     doubled_at: Instant,
-    end_time: Instant,
+    standby_time: Instant,
+    /// The backoff ends at this time.
+    spare_time: Instant,
     /// A circuit that was built during the backoff has stalled, so other routes are no better.
     is_congested: bool,
 }
@@ -69,18 +81,22 @@ impl RetryBudget {
         }
     }
 
-    /// Returns how long streams stay on a stalled circuit before they move, or get another.
+    /// Returns how long streams stay on a stalled circuit although they have a standby.
     pub fn get_move_delay(&self, now: Instant) -> Duration {
-        match self.get_backoff(now) {
-            Some(backoff) if backoff.is_congested => MOVE_DELAY,
-            _ => Duration::ZERO,
+        match self.get_repair_time(Repair::Stream, now) > now {
+            true => MOVE_DELAY,
+            false => Duration::ZERO,
         }
     }
 
-    /// Returns the earliest time for a spare, or for the replacement of a standby.
-    pub fn get_repair_time(&self, now: Instant) -> Instant {
-        self.get_backoff(now)
-            .map_or(now, |backoff| backoff.end_time)
+    /// Returns the earliest time for `repair`.
+    pub fn get_repair_time(&self, repair: Repair, now: Instant) -> Instant {
+        match (self.get_backoff(now), repair) {
+            (Some(backoff), Repair::Stream) if backoff.is_congested => backoff.standby_time,
+            (Some(backoff), Repair::Standby) => backoff.standby_time,
+            (Some(backoff), Repair::Spare) => backoff.spare_time,
+            _ => now,
+        }
     }
 
     fn take_suspects(&mut self, now: Instant) -> Option<(Instant, Vec<Identity>)> {
@@ -88,11 +104,11 @@ impl RetryBudget {
     }
 
     fn get_backoff(&self, now: Instant) -> Option<&Backoff> {
-        (self.backoff.as_ref()).filter(|backoff| now < backoff.end_time)
+        (self.backoff.as_ref()).filter(|backoff| now < backoff.spare_time)
     }
 
     fn get_backoff_mut(&mut self, now: Instant) -> Option<&mut Backoff> {
-        (self.backoff.as_mut()).filter(|backoff| now < backoff.end_time)
+        (self.backoff.as_mut()).filter(|backoff| now < backoff.spare_time)
     }
 }
 
@@ -102,7 +118,8 @@ impl Backoff {
             started_at: now,
             delay: MIN_DELAY,
             doubled_at: now,
-            end_time: now,
+            standby_time: now,
+            spare_time: now,
             is_congested: false,
         };
         backoff.extend(now);
@@ -113,6 +130,7 @@ impl Backoff {
         if now - self.doubled_at >= MIN_DOUBLING_INTERVAL {
             (self.delay, self.doubled_at) = (MAX_DELAY.min(2 * self.delay), now);
         }
-        self.end_time = now + add_jitter(self.delay);
+        let delay = add_jitter(self.delay);
+        (self.standby_time, self.spare_time) = (now + delay, now + 2 * delay);
     }
 }
