@@ -11,6 +11,7 @@ use super::{
     event::{BuildOrder, CircuitEvent, CircuitId, Effect},
     group::GroupId,
     paths,
+    retry_budget::Repair,
     state::{State, Timer},
     streams,
 };
@@ -39,14 +40,17 @@ pub fn plan_next_build(state: &mut State) -> bool {
         state.request_build(id);
         return true;
     };
-    let mut start_time = group.get_build_time(priority);
-    if let Some(repair) = group.classify_repair(priority) {
-        start_time = start_time.max(state.retry_budget.get_repair_time(repair, state.now));
-    }
+    let repair_time = (group.classify_repair(priority)).map_or(state.now, |repair| {
+        state.retry_budget.get_repair_time(repair, state.now)
+    });
+    let start_time = group.get_build_time(priority).max(repair_time);
     if start_time > state.now {
         state
             .timers
             .set_deadline(Timer::Build(id), Some(start_time));
+        if repair_time > state.now {
+            state.build_queue.insert_blocked(id);
+        }
     } else {
         plan_build(state, id, priority);
     }
@@ -321,6 +325,9 @@ fn select_route(state: &mut State, id: GroupId, priority: Priority) -> RouteSele
 
 fn start_build(state: &mut State, group_id: GroupId, route: Route, priority: Priority) {
     let id = state.create_id();
+    if state.groups[group_id].classify_repair(priority) == Some(Repair::Reserve) {
+        state.retry_budget.start_trial(id, state.now);
+    }
     (state.groups).insert_build(group_id, id, route.clone(), 0, state.now);
     state.build_queue.insert_running(id);
     state.effects.push_back(Effect::Build(BuildOrder {

@@ -19,7 +19,10 @@ use super::{
     state::{State, Timer},
     streams,
 };
-use crate::{policy::list_timeout_suspects, route::Route};
+use crate::{
+    policy::list_timeout_suspects,
+    route::{Route, Step},
+};
 
 /// A circuit that delays a report for longer is torn down first, as P2 promises.
 const MAX_REPORT_DELAY: Duration = Duration::from_secs(5);
@@ -47,6 +50,12 @@ pub fn handle_event(state: &mut State, id: CircuitId, event: CircuitEvent) {
             }
             if state.policy.record_handshake(route.get_step(position)) {
                 state.wake_blocked_groups();
+            }
+            let Step { role, to, .. } = route.get_step(position);
+            if role == HopRole::Guard
+                && (state.retry_budget).record_guard_handshake(id, to, duration, now)
+            {
+                remove_failed_circuit(state, group_id, id, route);
             }
         }
         CircuitEvent::HopOverdue { position } => {
@@ -188,8 +197,12 @@ fn handle_built(
     let now = state.now;
     // A late success is no evidence in a guard's favour.
     let build = state.groups[group_id].builds.find_build(id);
+    let is_timely = (build.as_ref()).is_some_and(|build| build.stalled_step.is_none());
     if !build.is_some_and(|build| build.is_middle_overdue()) {
         state.policy.record_circuit(&route);
+    }
+    if is_timely && state.retry_budget.record_timely_build(id, now) {
+        state.wake_blocked_groups();
     }
     state.build_queue.remove_running(id);
     // The directory or the settings may have changed during the build.
@@ -232,9 +245,6 @@ fn handle_health(state: &mut State, group_id: GroupId, id: CircuitId, health: Ci
         };
         let group = &mut state.groups[group_id];
         group.priority = group.priority.min(priority);
-        if let Some(circuit) = group.circuits.iter().find(|circuit| circuit.id == id) {
-            state.retry_budget.record_stall(circuit.built_at, state.now);
-        }
     }
     let group = &mut state.groups[group_id];
     (group.circuits).delay_moves(state.retry_budget.get_move_delay(state.now), state.now);

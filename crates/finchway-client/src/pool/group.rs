@@ -209,8 +209,8 @@ impl Group {
     /// Returns the kind of repair that a build of `priority` is, or `None` if it cannot wait.
     pub fn classify_repair(&self, priority: Priority) -> Option<Repair> {
         match priority {
-            Priority::Spare => Some(Repair::Spare),
-            Priority::Standby => self.circuits.has_had_standby().then_some(Repair::Standby),
+            Priority::Spare => Some(Repair::Reserve),
+            Priority::Standby => self.circuits.has_had_standby().then_some(Repair::Reserve),
             _ => self
                 .circuits
                 .has_stalled_primary()
