@@ -197,11 +197,13 @@ fn handle_built(
     let now = state.now;
     // A late success is no evidence in a guard's favour.
     let build = state.groups[group_id].builds.find_build(id);
-    let is_timely = (build.as_ref()).is_some_and(|build| build.stalled_step.is_none());
+    let timely_start = (build.as_ref())
+        .filter(|build| build.stalled_step.is_none())
+        .map(|build| build.started_at);
     if !build.is_some_and(|build| build.is_middle_overdue()) {
         state.policy.record_circuit(&route);
     }
-    if is_timely && state.retry_budget.record_timely_build(id, now) {
+    if timely_start.is_some_and(|time| state.retry_budget.record_build(id, time, now)) {
         state.wake_blocked_groups();
     }
     state.build_queue.remove_running(id);

@@ -17,15 +17,18 @@ use crate::backoff::add_jitter;
 
 /// A teardown follows its fault by this long, so teardowns that are closer had simultaneous causes.
 const CORRELATION_WINDOW: Duration = Duration::from_secs(3);
-/// The bounds of the delay before the next trial, which doubles after a late answer. With its jitter
-/// and the builds, the longer one fits the 10 s in which a network has to recover from a fault.
-const MIN_DELAY: Duration = Duration::from_secs(2);
-const MAX_DELAY: Duration = Duration::from_secs(4);
-/// This many timely trials in a row end the backoff. They restore a standby and two spares.
-const REQUIRED_TRIAL_COUNT: u32 = 3;
-/// The backoff also ends this long after the latest timeout, since the guards may have become more
-/// distant. A congested line takes about 12 s to deliver what a fault has held up.
-const MAX_BACKOFF_DURATION: Duration = Duration::from_secs(20);
+/// The delay from the latest timeout to a trial, while no guard has answered late. The outage may
+/// have been the client's own.
+const SHORT_DELAY: Duration = Duration::from_secs(2);
+/// The delay from a late answer to a trial, and then between trials. A congested line takes about
+/// 10 s to deliver what a fault has held up, and as long again for all standbys and spares.
+const LONG_DELAY: Duration = Duration::from_secs(16);
+/// This many timely builds in a row end the backoff. They can restore a standby and two spares.
+const REQUIRED_BUILD_COUNT: u32 = 3;
+/// The backoff also ends this long after the latest timeout, since the guards may have become more distant.
+const MAX_BACKOFF_DURATION: Duration = Duration::from_secs(40);
+/// For how long a late answer suggests that a stall is due to congestion.
+const CONGESTION_MEMORY: Duration = Duration::from_secs(5);
 /// The queueing delay that a relay may add without being congested (promise P3).
 const LATE_MARGIN: Duration = Duration::from_millis(50);
 /// Leaves half of the second within which a stream has to make progress.
@@ -51,13 +54,11 @@ pub struct RetryBudget {
 
 struct Backoff {
     end_time: Instant,
-    /// The delay between trials, without jitter.
-    delay: Duration,
     trial_time: Instant,
     trial_id: Option<CircuitId>,
-    timely_trial_count: u32,
-    /// The latest answer of a guard was late.
-    is_congested: bool,
+    timely_build_count: u32,
+    /// When a guard last answered late.
+    congested_at: Option<Instant>,
 }
 
 impl RetryBudget {
@@ -67,8 +68,8 @@ impl RetryBudget {
         self.suspects = Some((now, suspects.unwrap_or_else(|| relays.to_vec())));
         self.record_failed_repair(relays, now);
         if let Some(backoff) = self.get_backoff_mut(now) {
-            backoff.end_time = now + MAX_BACKOFF_DURATION;
-            backoff.postpone_trial(now);
+            backoff.end_time = now + add_jitter(MAX_BACKOFF_DURATION);
+            backoff.record_failure(now);
         }
     }
 
@@ -83,12 +84,11 @@ impl RetryBudget {
         if is_unexplained && self.get_backoff(now).is_none() {
             tracing::debug!("timeouts have no common relay; pacing standby and spare circuits");
             self.backoff = Some(Backoff {
-                end_time: now + MAX_BACKOFF_DURATION,
-                delay: MIN_DELAY,
-                trial_time: now + add_jitter(MIN_DELAY),
+                end_time: now + add_jitter(MAX_BACKOFF_DURATION),
+                trial_time: now + add_jitter(SHORT_DELAY),
                 trial_id: None,
-                timely_trial_count: 0,
-                is_congested: false,
+                timely_build_count: 0,
+                congested_at: None,
             });
         }
     }
@@ -111,10 +111,9 @@ impl RetryBudget {
         let Some(backoff) = self.get_backoff_mut(now) else {
             return false;
         };
-        backoff.is_congested = is_late;
         if is_late {
-            backoff.delay = MAX_DELAY.min(2 * backoff.delay);
-            backoff.postpone_trial(now);
+            backoff.congested_at = Some(now);
+            backoff.record_failure(now);
         }
         is_late && backoff.trial_id == Some(id)
     }
@@ -122,23 +121,29 @@ impl RetryBudget {
     /// Records the start of a build for [`Repair::Reserve`].
     pub fn start_trial(&mut self, id: CircuitId, now: Instant) {
         if let Some(backoff) = self.get_backoff_mut(now) {
-            (backoff.trial_id, backoff.trial_time) = (Some(id), now + add_jitter(backoff.delay));
+            backoff.trial_id = Some(id);
+            backoff.postpone_trial(now);
         }
     }
 
-    /// Records that the build `id` has finished without an overdue handshake. Returns whether that
-    /// permits another trial.
-    pub fn record_timely_build(&mut self, id: CircuitId, now: Instant) -> bool {
+    /// Records that the build `id`, which began at `started_at`, has finished without an overdue
+    /// handshake. Returns whether that permits further builds.
+    pub fn record_build(&mut self, id: CircuitId, started_at: Instant, now: Instant) -> bool {
         let backoff = self.get_backoff_mut(now);
-        let Some(backoff) = backoff.filter(|backoff| backoff.trial_id == Some(id)) else {
+        let Some(backoff) = backoff.filter(|backoff| backoff.congested_at < Some(started_at))
+        else {
             return false;
         };
-        backoff.trial_time = now;
-        backoff.timely_trial_count += 1;
-        if backoff.timely_trial_count == REQUIRED_TRIAL_COUNT {
+        backoff.timely_build_count += 1;
+        if backoff.timely_build_count == REQUIRED_BUILD_COUNT {
             self.backoff = None;
+            return true;
         }
-        true
+        let permits_trial = backoff.trial_id == Some(id) && backoff.congested_at.is_none();
+        if permits_trial {
+            backoff.trial_time = now;
+        }
+        permits_trial
     }
 
     /// Returns how long streams stay on a stalled circuit although they have a standby.
@@ -151,9 +156,11 @@ impl RetryBudget {
 
     /// Returns the earliest time for `repair`.
     pub fn get_repair_time(&self, repair: Repair, now: Instant) -> Instant {
-        (self.get_backoff(now))
-            .filter(|backoff| repair == Repair::Reserve || backoff.is_congested)
-            .map_or(now, |backoff| backoff.trial_time)
+        let time = self.get_backoff(now).and_then(|backoff| match repair {
+            Repair::Stream => Some(backoff.congested_at? + CONGESTION_MEMORY),
+            Repair::Reserve => Some(backoff.trial_time.min(backoff.end_time)),
+        });
+        time.unwrap_or(now)
     }
 
     fn take_suspects(&mut self, now: Instant) -> Option<(Instant, Vec<Identity>)> {
@@ -170,7 +177,12 @@ impl RetryBudget {
 }
 
 impl Backoff {
+    fn record_failure(&mut self, now: Instant) {
+        self.timely_build_count = 0;
+        self.postpone_trial(now);
+    }
+
     fn postpone_trial(&mut self, now: Instant) {
-        (self.trial_time, self.timely_trial_count) = (now + add_jitter(self.delay), 0);
+        self.trial_time = now + add_jitter(self.congested_at.map_or(SHORT_DELAY, |_| LONG_DELAY));
     }
 }
