@@ -28,7 +28,7 @@ const REQUIRED_BUILD_COUNT: u32 = 3;
 /// The backoff also ends this long after the latest timeout, since the guards may have become more distant.
 const MAX_BACKOFF_DURATION: Duration = Duration::from_secs(40);
 /// For how long a late answer suggests that a stall is due to congestion.
-const CONGESTION_MEMORY: Duration = Duration::from_secs(5);
+const CONGESTION_MEMORY: Duration = Duration::from_secs(12);
 /// The queueing delay that a relay may add without being congested (promise P3).
 const LATE_MARGIN: Duration = Duration::from_millis(50);
 /// Leaves half of the second within which a stream has to make progress.

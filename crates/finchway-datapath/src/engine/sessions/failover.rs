@@ -374,7 +374,9 @@ impl Sessions {
     ) {
         let channel = &forwarder[key];
         let may_carry_streams = channel.allows_streams() && channel.onion.get_token().is_some();
-        if let Some(multiplexer) = forwarder.get_multiplexer(key) {
+        if let Some(multiplexer) = forwarder.get_multiplexer(key)
+            && multiplexer.has_recent_streams(context.now)
+        {
             if may_carry_streams && !multiplexer.is_client() {
                 let age = multiplexer.compute_age(context.now);
                 multiplexer.monitor.record_far_end_age(age);
