@@ -20,7 +20,12 @@ impl Forwarder {
                 self.forward_stall_notice(key, context);
                 // If the link recovers, the other end's probes show that to an end whose own probe
                 // is queued behind its bulk cells.
-                self.request_stall_notice(key, links, context);
+                if context
+                    .scheduler
+                    .is_bulk(self.channels[key].flow, context.now)
+                {
+                    self.request_stall_notice(key, links, context);
+                }
             }
         }
     }
