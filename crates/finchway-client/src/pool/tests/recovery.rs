@@ -1,5 +1,7 @@
 //! The backoff of repairs, and what follows the failure of several relays.
 
+use std::time::Duration;
+
 use finchway_protocol::{hop::HopRole, reason::TeardownReason};
 use finchway_transport::{CircuitHealth, StreamEvent};
 
@@ -52,19 +54,49 @@ fn timeouts_of_single_relays_a_few_seconds_apart_delay_no_repair() {
     }
 }
 
+/// Like [`interrupt_both_guards`], and the guards then answer late, as on a congested line.
+fn congest_both_guards(simulation: &mut Simulation) {
+    simulation.min_handshake_duration = Duration::from_millis(200);
+    interrupt_both_guards(simulation);
+}
+
 #[test]
-fn timeouts_without_a_common_relay_delay_standbys_and_then_spares() {
+fn outage_of_the_clients_own_line_delays_standbys_and_spares_briefly_and_no_move() {
     let mut simulation = start_with_stream();
     interrupt_both_guards(&mut simulation);
-    let mut counts = Vec::new();
-    for second in 0..50 {
-        counts.push(count_unused_circuits(&simulation));
-        assert!(second > 6 || counts[second] == [0, 0]);
-        simulation.advance_time(1.0);
-    }
-    counts.dedup();
-    assert_eq!(counts[..2], [[0, 0], [1, 0]]);
-    assert_eq!(counts.last(), Some(&[1, 2]));
+    let circuit_id = simulation.streams[0].circuit_id;
+    simulation.send_circuit_event(0, STALLED);
+    simulation.advance_time(0.3);
+    assert_ne!(simulation.streams[0].circuit_id, circuit_id);
+
+    let mut simulation = start_with_stream();
+    interrupt_both_guards(&mut simulation);
+    simulation.advance_time(3.0);
+    assert_eq!(count_unused_circuits(&simulation), [1, 2]);
+}
+
+#[test]
+fn late_answers_of_guards_delay_standbys_and_spares_until_the_backoff_ends() {
+    let mut simulation = start_with_stream();
+    congest_both_guards(&mut simulation);
+    simulation.routes.clear();
+    simulation.advance_time(18.0);
+    assert_eq!(count_unused_circuits(&simulation), [0, 0]);
+    assert!(simulation.routes.len() <= 2, "the trials are too frequent");
+    // The guards may only have become more distant.
+    simulation.advance_time(45.0);
+    assert_eq!(count_unused_circuits(&simulation), [1, 2]);
+}
+
+#[test]
+fn timely_builds_for_new_streams_end_the_backoff() {
+    let mut simulation = start_with_stream();
+    congest_both_guards(&mut simulation);
+    simulation.min_handshake_duration = Duration::ZERO;
+    (1..=2).for_each(|user_index| _ = simulation.open_stream(user_index));
+    simulation.advance_time(1.0);
+    let [standby_count, spare_count] = count_unused_circuits(&simulation);
+    assert!(standby_count == 3 && spare_count >= 2);
 }
 
 #[test]
@@ -78,16 +110,18 @@ fn closed_links_start_no_backoff() {
 #[test]
 fn backoff_delays_neither_a_new_stream_nor_its_first_standby() {
     let mut simulation = start_with_stream();
-    interrupt_both_guards(&mut simulation);
+    congest_both_guards(&mut simulation);
     simulation.open_stream(1);
+    simulation.advance_time(1.0);
     assert_eq!(count_unused_circuits(&simulation), [1, 0]);
 }
 
 #[test]
-fn stall_of_a_repair_builds_no_circuit_and_delays_a_move_by_half_a_second() {
+fn stall_after_a_late_answer_builds_no_circuit_and_delays_a_move_by_half_a_second() {
     let mut simulation = start_with_stream();
-    interrupt_both_guards(&mut simulation);
+    congest_both_guards(&mut simulation);
     let index = simulation.open_stream(1);
+    simulation.advance_time(1.0);
     let circuit_id = simulation.streams[index].circuit_id;
     simulation.routes.clear();
     simulation.send_circuit_event(0, STALLED);
