@@ -20,7 +20,7 @@ All that remained was a download of 10 packets every 16 s. A testing network upd
 By calculation, a public network's dormant client therefore sends about 0.02 packets a second, plus the ACKs for larger lists. We did not measure that.
 The links were still open when this client woke. Two minutes after its last circuit, a stream also waits for a TCP and a TLS handshake.
 
-The pause is now 30 intervals, which is at most 7.5 hours, a third of a list's lifetime.
+The pause is now 30 intervals, which is at most 7.5 hours, a third of a list's lifetime. In 95 s, a dormant client of a testing network then received three updates, and nothing on its links. At 10 packets each, that is 0.32 a second.
 
 ## What the first version lacked
 

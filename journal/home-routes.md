@@ -28,8 +28,7 @@ The first version returned 1 to 3 s after *any* move, and doubled that delay for
 A transfer that has just moved tolerates a gap of 1.2 s, and needs about 3 s to lower that. The gap of 871 ms came with a cut of 0.5 s, five seconds after a pause of 0.5 s, which fits a download that had just returned.
 A transfer that left a degraded relay would also go back, and by reading stay there, since the progress floor prevents a stall.
 
-So a transfer returns only if a circuit over its route was **torn down, or had a hop that shut down**. That needs no doubling, and costs the fourth row's gain: faults of under 2.75 s still leave downloads where they moved.
-Carrying the tolerated gap over to the new circuit would allow both. For uploads the far end holds that value, so it needs a protocol extension.
+So in the second version, a transfer returned only if a circuit over its route was **torn down, or had a hop that shut down**. That needs no doubling, and costs the fourth row's gain: faults of under 2.75 s still leave downloads where they moved.
 
 With that rule, goodput in `transient-faults` was back at 90% after these times, in one run each:
 
@@ -45,3 +44,21 @@ With that rule, goodput in `transient-faults` was back at 90% after these times,
 Chat's p99 was back within 10 ms of its earlier value, and stayed there, only after `restart`, `delay200` and `loss5`. Each of its windows has under 100 exchanges, and the cause was not traced.
 
 After `crowd`, the guards still refused a new user 17 s later, in both runs. In the one examined, the crowd's 40 clients held 143 circuits, and asked for more about once a second each.
+
+## Returning after a stall
+
+Faults too short for a teardown are the common ones. On random networks with one transient fault, six of the eight runs of 32 that did not recover had transfers that stayed off their first route.
+So a transfer now also returns after a stall. Each of the first version's problems has its own answer:
+
+| Problem | Change |
+|---|---|
+| The tolerated gap starts at 1.2 s again | The receiver carries it over, if the previous circuit still delivered and the new one has carried bulk before. I had thought that uploads need a protocol extension, but a far end sees both conditions itself |
+| A return uses up the moves, so the next stall waited over 1 s in the pool's model | A return needs a full budget, which leaves one move |
+| The route keeps stalling | A stall within 10 s of a return continues the previous outage, so the attempts become rare |
+| The relay has become slow | A stall lasts until the old circuit's queue has drained. After one of over 4 s, the transfer stays away |
+
+With the first change alone, `failover` still had a gap of 778 ms. A download moves only to a standby that has just answered, and answers did not count for 2 s after a circuit's last bulk cell.
+So for 2 s after a return, the download had no usable standby. They count now, unless stale cells remain.
+
+In the first 24 s of `failover`, the longest gaps were then 517 and 569 ms. Both were transfers that had returned 1.1 s before the next fault, with the gaps of a crowded route. That misses the scenario's target of 500 ms,
+which earlier versions also missed in single runs, with 567 and 605 ms. The whole scenario carried 26.0 Mbit/s in one run.

@@ -20,7 +20,7 @@ A prototype had tried unconditional dampers (its figures, on 0.3.0):
 
 Each of them slows an ordinary failover or weakens the 5 s teardown. So the question was how a client can tell congestion from the failure of a relay.
 
-## Decision
+## The first backoff
 
 A timeout names the relays that could each have caused it: the guard, the two ends of a link, or the whole route. The client intersects these sets for 3 s after a timeout, also with the late handshakes of its repairs.
 **An empty intersection starts the backoff.** One failed relay is in every set, and closed connections are not counted, so neither a pause nor a kill starts it.
@@ -30,7 +30,7 @@ That second step separates congestion from a provider's outage, in which new cir
 
 A token bucket for the client did not fit. Here a client must withhold three builds, while a client with 1,000 streams needs 500 after one relay's failure.
 
-## What was tried
+## What was tried for it
 
 Virtual time on Linux 6.12. The figure is the time from the end of the fault until the p99 stays within 10 ms of its earlier value. Runs ended 21 to 34 s after the fault.
 
@@ -46,7 +46,7 @@ Virtual time on Linux 6.12. The figure is the time from the end of the fault unt
 | Late handshakes after a teardown count too; 16 s; spaced racing builds | 12.6 |
 | That, with streams delayed from the start and no third circuits | 12.6 |
 | That, closing spares, and counting stalls of over 0.5 s | 15.7 |
-| **Without the spacing, which is what the client does** | 13.0 |
+| **Without the spacing, which became the first backoff** | 13.0 |
 
 - **The delay must outlast the backlog.** A client sees a timeout only every 10 s or so, so a delay of 4 s ended and the client rebuilt: 144 standby and 116 spare builds against 143 for resumes. I had expected the doubling to find the right length.
 - **Nearly every client must back off.** One that keeps four circuits causes four times the probes. With late handshakes, 71 of 72 did.
@@ -55,8 +55,33 @@ Virtual time on Linux 6.12. The figure is the time from the end of the fault unt
 
 A second seed took 12.2 s. The other cases, one run each: four times the size 13.7 s, 20% of loss 8.6 s, 1 s of delay 10.7 s, and a line of 3 Mbit/s 4.9 s (never without the backoff). The commit "Try dampers for repairs, and returns to a transfer's route" has the later variants.
 
-**Not fixed: the collapse without a fault.** In a trace, eight exchanges began within 0.2 s and queued for 80 ms. About every exchange then moved once, which filled the FIFO within a second, and the first losses started the notices.
+**The collapse without a fault** remained until [idle circuits](idle-circuits.md). In a trace, eight exchanges began within 0.2 s and queued for 80 ms. About every exchange then moved once, which filled the FIFO within a second, and the first losses started the notices.
 These are each client's *first* moves, so no backoff can see them coming. With the backoff it happened in two of six seeds within 36 s, and in one of three with an earlier variant. Those runs ended before a full recovery; in the two that lasted longer, the drops and the median were falling. Preventing it takes cheaper probes after a notice, or fewer heartbeats.
+
+## The second backoff: evidence of congestion
+
+The first backoff could not tell congestion from any other outage that hits both guards. After a cut of 5 s of the client's own line, an independent test paused one relay: streams stalled for 2.9 to 3.1 s in 7 of 7 trials, against under 0.5 s in 0.3.0.
+The client had no standby, and took the first stall of a new circuit for congestion. And after six of six faults of `transient-faults`, a new user's fetch took 390 ms instead of 225 until the end of the run, for lack of spares.
+
+A full FIFO is visible in a guard's handshake, which costs little and has a stable minimum. So the timeouts still start the backoff, but **only a late answer of a guard makes it long**.
+Standbys and spares are built one at a time, and one whose guard answers late is given up at its first hop.
+
+`shared-line` with slow heartbeats, until chat's p99 stays within 50 ms of its idle value. Runs ended 25 s after the fault.
+
+| Variant | Recovery, s |
+|---|---|
+| The first backoff | 11.0, 10.1, 20.7 |
+| A delay of 2 to 4 s for everybody, and 0.5 s for streams | Never in 3 runs, with 45 builds a second |
+| Trials every 2 to 4 s, given up after a late answer | 23 s or more in 3 runs |
+| Trials every 2 s until an answer is late, then every 16 s; streams wait for 5 s after a late answer | 20.7, 22.5, and never in two runs |
+| That with fewer probes | 19.1, 16.9, never |
+| **That, and streams wait for 12 s** | 13.1, 11.3, 17.3; [fewer notices](idle-circuits.md#results) then saved 2 s more |
+
+- I had expected idle circuits to make any long delay unnecessary. But the builds alone are too much: by calculation, 216 circuits and 72 links take 1 MB, or 7 s of the line's free capacity.
+- Even failed trials are not free. Each costs about 1 kB, and the first through a guard also a TLS handshake.
+- A stalled stream that gets another circuit keeps the old one as its standby. With standbys, moves alone kept the line full at 7 builds a second.
+
+The commits "Shorten the backoff of repairs to a few seconds" and "Try trial builds every few seconds during a backoff" have the second and third rows.
 
 ## Cost to a single relay's failure
 
@@ -87,16 +112,21 @@ A tenth of the clients should lose both guards, which fits the second group, but
 and each attempt through a failed relay another 0.35 s. These runs waited 400 ms from the first stall; the client now waits 150 ms from the second.
 In a run of that version, 13 sessions waited 0.6 to 1.5 s and 5 waited 2.6 to 3.4 s.
 
-It has a cost. When all 72 streams of `shared-line` closed in the same instant, both circuits of most clients stalled, and 144 builds joined the burst. In that run a write waited for over 1 s, which three such runs without third circuits did not show.
+**Racing both guards.** With one guard and two of a path's three middles cut off, the client made two wrong attempts. It now starts two builds, through different guards and middles, which leaves at most one.
+In a variant of `provider-outage` in which all 60 clients lose exactly one guard, the slowest exchange took 1.63 and 1.78 s before, and 1.23 and 1.43 s with the race.
+Telling the pool of a guard's overdue heartbeat would need no second build, but comes too late for a link that had only idle circuits.
+
+A third circuit has a cost. When all 72 streams of `shared-line` closed in the same instant, both circuits of most clients stalled, and 144 builds joined the burst. In that run a write waited for over 1 s, which three such runs without third circuits did not show.
 
 ## Feedback loops
 
 | Loop | Bound |
 |---|---|
-| Teardown, rebuild, more probes | The backoff: one circuit for each group |
-| Stall, replacement circuit, more load | None is built once a repair has stalled; otherwise 16 at once, then one a second |
+| Teardown, rebuild, more load | After a late answer, one circuit for each group, and one trial in 16 s |
+| Stall, replacement circuit, more load | None is built for 12 s after a late answer in a backoff; otherwise 16 at once, then one a second |
 | Stall, move, resent data | Two at once, then one in 2 s; 0.5 s later in a backoff |
-| Two stalls, third circuit | One in 30 s |
+| Two stalls, third circuit | One in 30 s, from two builds |
+| Stall, move, return to the first route | Only with a full budget of moves; every 2 s, then every tenth of the time since the first stall |
 | Late handshake, racing build | Six for each group; the timeout follows the handshakes' durations |
 | Refusal, retry | One probe for each relay and 0.3 s; for spares and standbys, about one a second. Refusals start no backoff |
-| Lost heartbeat, notice, probes, more loss | One notice for each circuit in 3 s. **That is not below the line's capacity**, so it ends only with the teardowns |
+| Lost heartbeat, notice, probes, more loss | One notice in 3 s for each circuit with streams, to one end unless it carries bulk |
