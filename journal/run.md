@@ -41,7 +41,7 @@ ssh binds a temporary name and then renames it, so the list has a path that no l
 - **Root gets no user namespace.** apt changes to the user `_apt`, which a namespace with one mapped user forbids.
 - **Only inherited sockets are closed,** not all descriptors, so that `<(...)` works.
 - **The source address is not 127.0.0.1.** With only loopback addresses, glibc's `AI_ADDRCONFIG` hides the answers for a requested family.
-- **ssh's included files are replaced by copies.** In a user namespace they belong to `nobody`, and ssh rejects that. This follows from ssh's source; the test host has no such file.
+- **ssh's included files are replaced by copies.** In a user namespace they belong to `nobody`, and ssh rejects that. Under a plain `unshare`, ssh exits with `Bad owner or permissions`.
 - **The IPC and UTS namespaces are shared.** Neither leads to a network, and X11 needs both.
 - **The seccomp filter allows other architectures.** The library's default would kill 32-bit programs.
 
@@ -59,9 +59,12 @@ A debug build on two cores of a host with a load average above 50, with three re
 | `finchway run -- true`, 30 runs | Median 13 ms, worst 24 ms; as root 12 and 16 ms |
 | 300 MiB, alternately by SOCKS and `run`, in Mbit/s | 1,312 and 1,794; 1,184 and 1,093; 1,204 and 993; 1,322 and 1,435. The medians' ratio is 1.01, and the noise is the host's |
 | The same, in a later batch | 813 and 610; 592 and 505; 439 and 553; 781 and 767. The ratio is 0.85 |
+| The same, 12 pairs | Medians 1,325 and 1,255 Mbit/s, a ratio of 0.95. Single pairs range from 0.80 to 1.42 |
 | Lookup, connect and first echo on an open circuit whose round trip is 82 to 83 ms, 7 runs | 86 to 87 ms. With a circuit still to be extended to the endpoint, 264 ms |
 | tcpdump on the host's default route, during `apt-get update` and Chromium | No packet. A first capture had 42, which were the test exit's own lookups of Chromium's names |
 
 A half-close still waits for the open's confirmation, so a server that answers only at the end of its input takes two round trips.
+
+Beside a Chromium outside with the same profile, one inside loaded its page through Finchway. It took the other's lock for stale, though, and opened the same databases. Another host name would make it refuse, but would break X11's authorization.
 
 Chromium reports `navigator.onLine` as false, since it ignores the loopback interface. A second interface would need the `dummy` or `veth` module; that was not tried.

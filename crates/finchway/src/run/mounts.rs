@@ -66,8 +66,9 @@ pub fn hide_host_services(
     }
     let replacements = list_replacements();
 
-    mount_empty_directory(data_directory)?;
-    mount_empty_directory(Path::new(RUN_DIRECTORY))?;
+    // A file that the program saved there would be lost.
+    mount_empty_directory(data_directory, MountFlags::RDONLY)?;
+    mount_empty_directory(Path::new(RUN_DIRECTORY), MountFlags::empty())?;
     let runtime_directory = env::var_os("XDG_RUNTIME_DIR").map(PathBuf::from);
     for path in [PathBuf::from(REPLACEMENT_DIRECTORY)]
         .into_iter()
@@ -138,8 +139,8 @@ fn list_replacements() -> Vec<(PathBuf, Vec<u8>)> {
     .collect()
 }
 
-fn mount_empty_directory(path: &Path) -> Result<()> {
-    let flags = MountFlags::NOSUID | MountFlags::NODEV;
+fn mount_empty_directory(path: &Path, flags: MountFlags) -> Result<()> {
+    let flags = flags | MountFlags::NOSUID | MountFlags::NODEV;
     mount("tmpfs", path, "tmpfs", flags, c"mode=755")
         .with_context(|| format!("cannot hide {path:?}"))
 }

@@ -288,6 +288,13 @@ fn host_sockets_and_keys_are_hidden_and_files_are_shared() {
         run_script(&format!("cd {}; {keys}", directory.display())),
         b"1\n"
     );
+    let data_directory = finchway_config::load_file::<toml::Table>(
+        &testnet.manifest.clients[0].config,
+    )
+    .unwrap()["data_directory"]
+        .clone();
+    let write = format!("(cd client0; echo > {data_directory}/output)");
+    assert_contains(&shell.execute(&write), "Read-only file system");
     shell.execute("cat <(echo saved) > output");
     assert_eq!(fs::read(directory.join("output")).unwrap(), b"saved\n");
 
@@ -307,6 +314,34 @@ fn host_sockets_and_keys_are_hidden_and_files_are_shared() {
         .read_error(1);
     assert_contains(&error, "7: Bad file descriptor");
     assert!(!error.contains("8: Bad"), "{error}");
+}
+
+#[test]
+fn ssh_keeps_its_agent_and_the_hosts_included_files() {
+    run_in_namespaces(|| {
+        let testnet = Testnet::start_minimal();
+        // Only root can create a file of another user, and not every distribution has the directory.
+        let has_foreign_file = run_script(
+            "mount -t tmpfs tmpfs /run; mkdir /run/user; touch /run/user/other
+             cd /etc/ssh && mount -t tmpfs tmpfs ssh_config.d && echo 'Port 2222' > ssh_config.d/a.conf &&
+                 chown 2 ssh_config.d/a.conf && echo yes || true",
+        ) == b"yes\n";
+        let _agent = UnixListener::bind("/run/user/agent").unwrap();
+        let mut command =
+            create_script_command(&testnet, &[], "ls /run/user; test -S /run/user/agent");
+        assert_eq!(
+            command.env("SSH_AUTH_SOCK", "/run/user/agent").read_text(),
+            "agent\n"
+        );
+        if has_foreign_file {
+            let script =
+                "echo 'Include /etc/ssh/ssh_config.d/a.conf' > config; ssh -T -G -F config host";
+            assert_contains(
+                &create_script_command(&testnet, &[], script).read_text(),
+                "port 2222",
+            );
+        }
+    });
 }
 
 #[test]
