@@ -17,7 +17,7 @@ A trial with a namespace, tun2proxy and two socat processes worked, but needed t
 The listener has a linger time of zero, which accepted sockets inherit. So a descriptor that is dropped anywhere, also in the queue of a killed client, is a reset.
 
 **Netlink instead of `ip` and `nft`.** On a busy host, one call of `nft` in a new namespace took 232 ms and one of `ip` 58 ms (one run each). The whole command now takes 13 ms.
-The maintained Rust libraries for nftables are under the GPL or link a C library, so the four rules are encoded by hand.
+The maintained Rust libraries for nftables are under the GPL or link a C library, so the five rules are encoded by hand.
 
 **An abstract socket, named after the data directory's inode.** A socket in that directory would be closed to the users of a packaged client, who would need root.
 The abstract one has the audience of the SOCKS port, needs no inode on a full disk, and does not exist inside the namespace. Anybody can bind such a name, so the command checks the peer's user.
@@ -49,6 +49,12 @@ ssh binds a temporary name and then renames it, so the list has a path that no l
 
 A program can connect, write and exit before its connection is accepted. The command therefore empties the listeners' queues after the exit, and waits up to 5 s for pending opens, to print their failures.
 The data path resets a stream whose application leaves before the proxy's reply. There is no such reply here, so an empty one counts as already given.
+
+## What a review found
+
+- **The kernel removes a bind mount when the host replaces the file under it,** as NetworkManager does with `resolv.conf`. Lookups then failed for good, or carried the host's search domain to the exit. The mount is now restored twice a second, and `LOCALDOMAIN` covers the gap for glibc.
+- A process left behind waited for TCP's timeout, because the policy dropped its SYN. A rule now resets it. Accepting it would have delivered it to any wildcard listener of the program on that port.
+- A paused client with about 280 waiting connections stopped the forwarding of signals, which shared a loop with the handovers. They now run side by side.
 
 ## Figures
 

@@ -33,19 +33,22 @@ use tokio::{io::unix::AsyncFd, net::UdpSocket, runtime, time};
 
 use self::{
     client_channel::ClientChannel,
-    mounts::SocketMasks,
+    mounts::Masks,
     program::Program,
     resolver::{NameTable, serve_queries},
 };
 use crate::status::ClientSelector;
 
-/// How long a socket that the host creates during a run can stay reachable.
+/// How long a socket or a `resolv.conf` that the host creates during a run can stay visible.
 const MASK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// How long the exit waits for pending opens, to report their failures. A program that has succeeded
 /// may have sent data without awaiting an answer. One that has failed may have been interrupted.
 const REPORT_TIMEOUT_AFTER_SUCCESS: Duration = Duration::from_secs(5);
 const REPORT_TIMEOUT_AFTER_FAILURE: Duration = Duration::from_millis(200);
+
+/// After the program's exit. Only a paused client with hundreds of waiting connections takes this long.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Args)]
 pub struct RunArguments {
@@ -88,6 +91,7 @@ pub fn run_program(arguments: RunArguments) -> Result<ExitCode> {
         names: &names,
         private_names: arguments.allow_name,
         client,
+        pending_handover: None,
     };
     let resolver_socket = UdpSocket::from_std(sockets.resolver)?;
     // An error ends this process, and so the program.
@@ -106,9 +110,10 @@ pub fn run_program(arguments: RunArguments) -> Result<ExitCode> {
     })
 }
 
-async fn update_masks(masks: &SocketMasks) -> Result<()> {
+async fn update_masks(masks: &Masks) -> Result<()> {
     loop {
         time::sleep(MASK_INTERVAL).await;
+        masks.restore_replacements()?;
         masks.mask_new_sockets()?;
     }
 }
@@ -119,36 +124,47 @@ struct Forwarder<'a> {
     names: &'a Mutex<NameTable>,
     private_names: Vec<String>,
     client: ClientChannel,
+    /// An accepted connection that the client does not have yet.
+    pending_handover: Option<(Handover, TcpStream)>,
 }
 
 impl Forwarder<'_> {
     /// Returns the program's exit status once the client has all of its connections.
     async fn forward_until_exit(&mut self, program: Program) -> Result<u8> {
-        let mut exit = std::pin::pin!(program.wait_for_exit());
+        let exit_status = tokio::select! {
+            Err(error) = self.forward_connections() => return Err(error),
+            result = program.wait_for_exit() => result?,
+        };
+        // A program can connect, write and exit before its connection is accepted.
+        let result = time::timeout(HANDOVER_TIMEOUT, self.forward_waiting_connections()).await;
+        result.ok().with_context(|| {
+            format!("the client has not taken the program's last connections within {HANDOVER_TIMEOUT:?}")
+        })??;
+        Ok(exit_status)
+    }
+
+    /// Cancel-safe.
+    async fn forward_connections(&mut self) -> Result<()> {
         loop {
             let readiness = self
                 .listeners
                 .iter()
                 .map(|listener| Box::pin(listener.readable()));
-            let exit_status = tokio::select! {
-                (result, ..) = futures_util::future::select_all(readiness) => {
-                    result?.clear_ready();
-                    None
-                }
+            tokio::select! {
+                (result, ..) = futures_util::future::select_all(readiness) => result?.clear_ready(),
                 () = self.client.report_next_failure() => continue,
-                result = &mut exit => Some(result?),
-            };
-            // A program can connect, write and exit before its connection is accepted.
-            self.forward_waiting_connections().await?;
-            if let Some(exit_status) = exit_status {
-                return Ok(exit_status);
             }
+            self.forward_waiting_connections().await?;
         }
     }
 
     async fn forward_waiting_connections(&mut self) -> Result<()> {
         for listener in &self.listeners {
             loop {
+                if let Some((handover, socket)) = &self.pending_handover {
+                    self.client.hand_over(handover, socket).await;
+                    self.pending_handover = None;
+                }
                 let socket = match SockRef::from(listener).accept() {
                     Ok((socket, _)) => TcpStream::from(socket),
                     Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
@@ -157,7 +173,7 @@ impl Forwarder<'_> {
                 };
                 let destination = socket.local_addr()?;
                 match self.create_handover(destination.ip(), destination.port()) {
-                    Some(handover) => self.client.hand_over(&handover, socket).await,
+                    Some(handover) => self.pending_handover = Some((handover, socket)),
                     None => self.client.report_failure(format!(
                         "{destination}: no name has this address; it may be from an earlier run"
                     )),

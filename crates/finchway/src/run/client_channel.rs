@@ -52,8 +52,8 @@ impl ClientChannel {
         })
     }
 
-    /// Resets `socket` if no client takes it.
-    pub async fn hand_over(&mut self, handover: &Handover, socket: TcpStream) {
+    /// Dropping `socket` afterwards resets it if no client has taken it. Cancel-safe.
+    pub async fn hand_over(&mut self, handover: &Handover, socket: &TcpStream) {
         if let Some(connection) = &self.connection
             && (connection.send_handover(handover, socket.as_fd()).await).is_ok()
         {

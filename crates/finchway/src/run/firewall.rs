@@ -7,6 +7,7 @@
 //!         ip daddr 127.0.0.0/8 accept
 //!         ip daddr OWN_ADDRESS accept
 //!         meta l4proto tcp tproxy to LISTENER accept
+//!         meta l4proto tcp reject with tcp reset
 //!         meta l4proto udp accept
 //!     }
 //! }
@@ -43,14 +44,20 @@ pub fn install_rules(own_address: IpAddr, listener: SocketAddr) -> io::Result<()
         IpAddr::V6(_) => (libc::NFPROTO_IPV6, 24, 1u128.to_be_bytes().to_vec()),
     };
     let rules = [
-        match_header(destination_offset, &loopback_prefix),
-        match_header(destination_offset, &own_octets),
+        [
+            match_header(destination_offset, &loopback_prefix),
+            accept_packet(),
+        ],
+        [
+            match_header(destination_offset, &own_octets),
+            accept_packet(),
+        ],
         [
             match_protocol(libc::IPPROTO_TCP),
             divert_to(family, listener),
-        ]
-        .concat(),
-        match_protocol(libc::IPPROTO_UDP),
+        ],
+        [match_protocol(libc::IPPROTO_TCP), reject_with_reset()],
+        [match_protocol(libc::IPPROTO_UDP), accept_packet()],
     ];
 
     let encode_change = |kind: i32, attributes: &[Vec<u8>]| {
@@ -86,10 +93,7 @@ pub fn install_rules(own_address: IpAddr, listener: SocketAddr) -> io::Result<()
         encode_change(libc::NFT_MSG_NEWCHAIN, &chain),
     ];
     requests.extend(rules.map(|expressions| {
-        let rule = [
-            encode_string(2, CHAIN_NAME),
-            encode_nested(4, &[expressions, accept_packet()]),
-        ];
+        let rule = [encode_string(2, CHAIN_NAME), encode_nested(4, &expressions)];
         encode_change(libc::NFT_MSG_NEWRULE, &rule)
     }));
     requests.push(encode_delimiter(libc::NFNL_MSG_BATCH_END));
@@ -149,8 +153,14 @@ fn divert_to(family: i32, listener: SocketAddr) -> Vec<u8> {
             encode_attribute(1, &listener.port().to_be_bytes()),
         ),
         encode_expression("tproxy", &tproxy),
+        accept_packet(),
     ]
     .concat()
+}
+
+/// For a process that outlives `finchway run`, and so its listener.
+fn reject_with_reset() -> Vec<u8> {
+    encode_expression("reject", &[encode_number(1, libc::NFT_REJECT_TCP_RST)])
 }
 
 fn accept_packet() -> Vec<u8> {

@@ -40,16 +40,15 @@ const KEPT_DIRECTORIES: [&str; 2] = ["/run/media", "/run/current-system"];
 const SSH_INCLUDE_DIRECTORY: &str = "/etc/ssh/ssh_config.d";
 const SSH_POLICY_FILE: &str = "/etc/crypto-policies/back-ends/openssh.config";
 
-/// Covers the host's listening sockets outside `/run` with `/dev/null`.
-pub struct SocketMasks {
+/// Covers the host's sockets outside `/run` with `/dev/null`, and its resolver settings with the run's.
+pub struct Masks {
     allowed_paths: Vec<PathBuf>,
+    /// Each replaced path, and the file that covers it.
+    replaced_files: Vec<(PathBuf, PathBuf)>,
 }
 
 /// Call it in a new mount namespace. `allowed_sockets` stay reachable.
-pub fn hide_host_services(
-    data_directory: &Path,
-    allowed_sockets: &[PathBuf],
-) -> Result<SocketMasks> {
+pub fn hide_host_services(data_directory: &Path, allowed_sockets: &[PathBuf]) -> Result<Masks> {
     // The host's later mounts appear inside, and none of these appears outside.
     mount_change(
         "/",
@@ -78,15 +77,18 @@ pub fn hide_host_services(
             create_private_directory(&path)?;
         }
     }
-    for (index, (path, contents)) in replacements.iter().enumerate() {
+    let mut replaced_files = Vec::new();
+    for (index, (path, target, contents)) in replacements.into_iter().enumerate() {
         let source = Path::new(REPLACEMENT_DIRECTORY).join(index.to_string());
-        replace_file(path, &source, contents)
+        replace_file(&target, &source, &contents)
             .with_context(|| format!("cannot replace {path:?}"))?;
+        replaced_files.push((path, source));
     }
     for kept_path in &kept_paths {
         (kept_path.restore()).with_context(|| format!("cannot keep {:?}", kept_path.path))?;
     }
-    let masks = SocketMasks {
+    let masks = Masks {
+        replaced_files,
         allowed_paths: kept_paths
             .into_iter()
             .map(|kept_path| kept_path.path)
@@ -106,8 +108,8 @@ fn list_default_paths() -> impl Iterator<Item = PathBuf> {
     (paths.map(PathBuf::from).chain(display)).chain(KEPT_DIRECTORIES.map(PathBuf::from))
 }
 
-/// Returns the canonical path and the new contents of each file to replace, if the host has it.
-fn list_replacements() -> Vec<(PathBuf, Vec<u8>)> {
+/// Returns the path, the canonical path and the new contents of each file to replace, if the host has it.
+fn list_replacements() -> Vec<(PathBuf, PathBuf, Vec<u8>)> {
     // Without `search`, resolvers would append the host's domain to names, and so show it to the exit.
     let resolver_config = format!("nameserver {RESOLVER_ADDRESS}\nsearch .\noptions ndots:0\n");
     let switch_config = fs::read_to_string("/etc/nsswitch.conf").unwrap_or_default();
@@ -135,7 +137,7 @@ fn list_replacements() -> Vec<(PathBuf, Vec<u8>)> {
     .map(|(path, text)| (PathBuf::from(path), text.into_bytes()))
     .into_iter()
     .chain(ssh_files)
-    .filter_map(|(path, contents)| Some((path.canonicalize().ok()?, contents)))
+    .filter_map(|(path, contents)| Some((path.clone(), path.canonicalize().ok()?, contents)))
     .collect()
 }
 
@@ -203,7 +205,25 @@ impl KeptPath {
     }
 }
 
-impl SocketMasks {
+impl Masks {
+    /// The kernel removes a mount when the host replaces the file under it, as at a change of its network.
+    pub fn restore_replacements(&self) -> Result<()> {
+        let read_id = |path: &Path| {
+            path.metadata()
+                .map(|metadata| (metadata.dev(), metadata.ino()))
+        };
+        for (path, source) in &self.replaced_files {
+            if let (Ok(current_id), Ok(source_id)) = (read_id(path), read_id(source))
+                && current_id != source_id
+                && let Err(error) = mount_bind(source, path)
+                && error != rustix::io::Errno::NOENT
+            {
+                return Err(error).with_context(|| format!("cannot replace {path:?}"));
+            }
+        }
+        Ok(())
+    }
+
     /// Call it on a thread in the host's network namespace, whose list lacks the program's own sockets.
     pub fn mask_new_sockets(&self) -> Result<()> {
         let table =

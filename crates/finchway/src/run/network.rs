@@ -53,7 +53,7 @@ pub fn create_network() -> Result<NamespaceSockets> {
         let listener =
             bind_listener(own_address).context("cannot create a transparent listener")?;
         install_rules(own_address, listener.local_addr()?).context(
-            "cannot add an nftables rule; the kernel needs the modules nf_tables and nft_tproxy",
+            "cannot add an nftables rule; the kernel needs the modules nf_tables, nft_tproxy and nft_reject",
         )?;
         listeners.push(listener);
     }

@@ -47,15 +47,13 @@ const FORWARDED_SIGNALS: [Signal; 6] = [
     Signal::SIGUSR2,
 ];
 
-/// Proxies are unreachable inside, and the last two would add the host's domain to names.
-const REMOVED_VARIABLES: [&str; 7] = [
+/// Proxies are unreachable inside.
+const REMOVED_VARIABLES: [&str; 5] = [
     "all_proxy",
     "ftp_proxy",
     "http_proxy",
     "https_proxy",
     "rsync_proxy",
-    "localdomain",
-    "res_options",
 ];
 
 /// As in a shell.
@@ -164,6 +162,10 @@ fn spawn_restricted(arguments: &[OsString], signal_mask: SigSet) -> Result<Child
     for name in REMOVED_VARIABLES {
         command.env_remove(name).env_remove(name.to_uppercase());
     }
+    // glibc then adds no domain to names, even while it sees the host's `resolv.conf`.
+    command
+        .env("LOCALDOMAIN", ".")
+        .env("RES_OPTIONS", "ndots:0");
     let filter = create_filter().context("cannot create the seccomp filter")?;
     let mut sets = capabilities(None)?;
     let removed = match geteuid().is_root() {

@@ -345,6 +345,30 @@ fn ssh_keeps_its_agent_and_the_hosts_included_files() {
 }
 
 #[test]
+fn lookups_survive_a_new_resolv_conf_and_a_process_left_behind_is_refused() {
+    run_in_namespaces(|| {
+        let testnet = Testnet::start_minimal();
+        let directory = testnet.directory.path().display();
+        run_script(&format!(
+            "cd {directory}; mkdir etc; cp /etc/nsswitch.conf etc; touch etc/resolv.conf; mkfifo start result
+             mount --bind etc /etc"
+        ));
+        let mut shell = Shell::start(&testnet, &[]);
+        run_script("echo nameserver 192.0.2.53 > /etc/new; mv /etc/new /etc/resolv.conf");
+        wait_until("lookups work again", || {
+            shell.execute("getent ahostsv4 a.test").contains("198.18.")
+        });
+
+        shell.execute(
+            "(read < start; exec > result 2>&1; echo > /dev/tcp/192.0.2.1/80) >/dev/null 2>&1 &",
+        );
+        drop(shell);
+        let error = run_script(&format!("cd {directory}; echo > start; cat result"));
+        assert_contains(&String::from_utf8(error).unwrap(), "Connection refused");
+    });
+}
+
+#[test]
 fn exit_status_and_signals_are_the_programs_and_a_host_without_namespaces_gets_an_error() {
     let testnet = Testnet::start_minimal();
     let client = &testnet.manifest.clients[0];
