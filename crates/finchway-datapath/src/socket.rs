@@ -39,9 +39,10 @@ pub trait SocketIo: Debug + Send + Sync {
     fn count_unread_bytes(&self) -> usize;
     /// Returns the part of the receive buffer that is in use, which includes the kernel's overhead.
     fn count_receive_memory(&self) -> usize;
-    /// Returns `rcv_ssthresh`, the largest window that the kernel announces before more data arrives.
-    fn read_window_threshold(&self) -> usize {
-        usize::MAX
+    /// Returns the window of the latest ACK and `rcv_ssthresh`, the largest window that the kernel announces
+    /// before more data arrives. Each is 0 if it is unknown, as the first is before Linux 6.2.
+    fn read_receive_window(&self) -> (usize, usize) {
+        (0, usize::MAX)
     }
     /// Returns the written bytes, and the FIN, that the peer has not acknowledged, sent or not.
     fn count_unacknowledged_bytes(&self) -> io::Result<usize>;

@@ -166,7 +166,7 @@ async fn a_window_that_was_narrowed_without_the_privilege_is_restored_and_no_byt
     let server = writer.join().unwrap().unwrap();
     let read_window = || read_tcp_info(&server).unwrap().peer_window_bytes;
     assert!(buffer.needs_restoration() && read_window() < 14_480);
-    buffer.restore_window(&socket).unwrap();
+    buffer.restore_window(&socket, false).unwrap();
     wait_until(|| read_window() >= 14_480);
     assert_eq!(socket.count_unread_bytes(), 0);
 }

@@ -109,8 +109,8 @@ impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
         tcp_info::read_receive_memory(self.0.as_fd()).unwrap_or(0)
     }
 
-    fn read_window_threshold(&self) -> usize {
-        tcp_info::read_window_threshold(self.0.as_fd()).unwrap_or(0)
+    fn read_receive_window(&self) -> (usize, usize) {
+        tcp_info::read_receive_window(self.0.as_fd()).unwrap_or_default()
     }
 
     fn has_unanswered_probe(&self) -> bool {

@@ -169,7 +169,7 @@ impl ServerFlow {
     /// narrowed answer. The frequent writes of a duplex transfer must not each widen its window.
     pub fn record_request(&mut self, buffer: &ReceiveBuffer) -> bool {
         let request_offset = std::mem::replace(&mut self.request_offset, self.answer_bytes);
-        buffer.needs_restoration()
+        (buffer.is_narrowed() || buffer.get_open_bytes() < FIRST_FLIGHT_BYTES)
             && buffer.get_pending_bytes() == 0
             && self.answer_bytes > request_offset
             && (request_offset == 0 || self.answer_bytes - request_offset >= MAX_FIRST_ANSWER_BYTES)

@@ -209,8 +209,13 @@ impl ReceiveBuffer {
         let new_bytes = self.record_unread_bytes(socket.count_unread_bytes());
         if new_bytes > 0 && self.is_controlled() {
             self.used_memory = socket.count_receive_memory();
+            self.check_open_window(socket);
         }
         new_bytes
+    }
+
+    pub fn has_uncounted_bytes(&self, socket: &dyn SocketIo) -> bool {
+        socket.count_unread_bytes() > self.retained_bytes + self.unread_bytes
     }
 
     /// Takes the total of the socket's bytes, and returns how many of them are new.
@@ -317,7 +322,7 @@ impl ReceiveBuffer {
 
     /// Call when a withdrawal starts. Even one that is reported as failed may have taken effect.
     pub fn record_withdrawal(&mut self) {
-        self.shrinkage = Shrinkage::Present;
+        self.shrinkage = Shrinkage::Possible;
     }
 
     /// Makes the next segment advertise `window_bytes`. The buffer must be empty, and the kernel must

@@ -316,8 +316,10 @@ impl ServerWindows {
             && buffer.get_unread_bytes() == 0
         {
             flow.refills.cancel_sample();
-            buffer.restore_window(socket)?;
-            self.schedule_restoration(flow, RESTORATION_INTERVAL, now);
+            buffer.restore_window(socket, false)?;
+            if buffer.needs_restoration() {
+                self.schedule_restoration(flow, RESTORATION_INTERVAL, now);
+            }
         }
         if let Some(grant_bytes) = flow.grant_bytes.take() {
             (input.backlog_target).record_turn(flow.is_refilling(buffer, unsent_bytes), now);
@@ -343,6 +345,10 @@ impl ServerWindows {
             }
             self.await_silence(flow, buffer, now);
             return Ok(Some(ReadKind::Turn));
+        }
+        // An ACK must not cover a segment that may end the message, until that has been counted.
+        if buffer.needs_ack_to_widen() && buffer.has_uncounted_bytes(socket) {
+            return Ok(None);
         }
         if mem::take(&mut flow.needs_ack) {
             if flow.has_message_ended(buffer) && buffer.needs_ack_to_widen() {

@@ -162,8 +162,8 @@ impl SocketIo for LendableSocket {
         self.shared.socket.count_unacknowledged_bytes()
     }
 
-    fn read_window_threshold(&self) -> usize {
-        self.shared.socket.read_window_threshold()
+    fn read_receive_window(&self) -> (usize, usize) {
+        self.shared.socket.read_receive_window()
     }
 
     fn has_unanswered_probe(&self) -> bool {

@@ -27,8 +27,8 @@ const MAX_RETAINED_BYTES: usize = 96 * 1024;
 pub(super) enum Shrinkage {
     #[default]
     Absent,
-    Present,
-    /// A restoration has started, and may still fail.
+    Possible,
+    /// A restoration has started, and has not been confirmed.
     Restoring,
 }
 
@@ -41,8 +41,13 @@ impl ReceiveBuffer {
     }
 
     /// Announces a first window to a server whose window has been narrowed. Repeat this later while
-    /// [`Self::needs_restoration`], because the privileged call can fail.
-    pub fn restore_window(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
+    /// [`Self::needs_restoration`], because the privileged call can fail. If a write follows, that
+    /// announces the window.
+    pub fn restore_window(
+        &mut self,
+        socket: &dyn SocketIo,
+        precedes_write: bool,
+    ) -> io::Result<()> {
         if socket.is_changing_window() {
             return Ok(());
         }
@@ -53,21 +58,36 @@ impl ReceiveBuffer {
             self.resize_for_read(socket, FIRST_WINDOW_BYTES.max(self.get_open_bytes()), false)?;
             self.discard_retained_bytes(socket, self.retained_bytes)?;
         }
+        if self.shrinkage == Shrinkage::Possible {
+            let (advertised_bytes, threshold_bytes) = socket.read_receive_window();
+            if threshold_bytes >= FIRST_FLIGHT_BYTES
+                && (precedes_write || advertised_bytes >= FIRST_FLIGHT_BYTES)
+            {
+                self.shrinkage = Shrinkage::Absent;
+            }
+        }
         if self.shrinkage != Shrinkage::Absent {
             self.widen_window(socket, FIRST_WINDOW_BYTES)?;
-            self.shrinkage = match socket.start_window_restoration(FIRST_WINDOW_BYTES) {
-                true => Shrinkage::Restoring,
-                false => Shrinkage::Present,
-            };
+            if socket.start_window_restoration(FIRST_WINDOW_BYTES) {
+                self.shrinkage = Shrinkage::Restoring;
+            }
         }
         Ok(())
     }
 
     /// Returns whether the open window may be below a first flight, but is too large for a read to double
-    /// it. If the server's message has ended, only its pending ACK can announce more.
+    /// it. If the server's message has ended, only its pending ACK can announce more without the privilege.
     pub fn needs_ack_to_widen(&self) -> bool {
         self.unread_bytes > 0
+            && self.shrinkage == Shrinkage::Absent
             && (MAX_DOUBLED_BYTES..MIN_SUFFICIENT_BYTES).contains(&self.get_open_bytes())
+    }
+
+    /// Call after an arrival, whose ACK may be the last.
+    pub(super) fn check_open_window(&mut self, socket: &dyn SocketIo) {
+        if self.get_open_bytes() < MIN_SUFFICIENT_BYTES && socket.can_withdraw_window() {
+            self.shrinkage = Shrinkage::Possible;
+        }
     }
 
     /// Turns the retained bytes into unread ones that a peek has passed on.
@@ -87,8 +107,8 @@ impl ReceiveBuffer {
     ) -> io::Result<usize> {
         self.retaining_window_bytes = None;
         if socket.can_withdraw_window() {
-            if window_bytes < FIRST_WINDOW_BYTES || self.needs_ack_to_widen() {
-                self.shrinkage = Shrinkage::Present;
+            if window_bytes < FIRST_WINDOW_BYTES {
+                self.shrinkage = Shrinkage::Possible;
             }
             self.resize_for_read(socket, window_bytes, is_arriving)?;
         } else if window_bytes <= MAX_DOUBLED_BYTES && self.can_retain_unread_bytes(socket) {
@@ -105,7 +125,7 @@ impl ReceiveBuffer {
         self.unread_bytes > 0
             && self.retained_bytes + self.unread_bytes <= MAX_RETAINED_BYTES
             && self.to_window_bytes(self.compute_min_free_memory()) <= MAX_DOUBLED_BYTES
-            && socket.read_window_threshold() >= MIN_SUFFICIENT_BYTES
+            && socket.read_receive_window().1 >= MIN_SUFFICIENT_BYTES
     }
 
     /// Retains the unread bytes, which must all have been passed on, and announces `window_bytes`.

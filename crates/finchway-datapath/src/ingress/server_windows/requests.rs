@@ -203,7 +203,7 @@ impl ServerWindows {
             FIRST_WINDOW_BYTES
         };
         // A socket that rejects this has failed, which its next read or write reports.
-        let _ = (buffer.restore_window(socket))
+        let _ = (buffer.restore_window(socket, true))
             .and_then(|()| buffer.widen_window(socket, window_bytes));
         self.await_silence(flow, buffer, now);
         flow.start_answer(buffer.get_open_bytes().max(FIRST_WINDOW_BYTES));
