@@ -77,6 +77,8 @@ pub(super) struct ServerFlow {
     pub needs_ack: bool,
     /// The server has waited for the latest turn, and nothing has arrived since.
     pub has_waited: bool,
+    /// The server has used the latest timed opening at once. Its short segments then only fill windows.
+    pub is_window_limited: bool,
     /// Limits the window, which the server fills even if the reader has stopped.
     pub memory_limit_bytes: usize,
     /// The window that brings the backlog up to its target.
@@ -115,6 +117,7 @@ impl ServerFlow {
             request_offset: 0,
             needs_ack: false,
             has_waited: false,
+            is_window_limited: false,
             memory_limit_bytes: FIRST_WINDOW_BYTES,
             deficit_bytes: 0,
             window: WindowSize::new(FIRST_WINDOW_BYTES, refills.get_min_rtt(), now),
@@ -184,6 +187,7 @@ impl ServerFlow {
     pub fn start_answer(&mut self, window_bytes: usize) {
         self.window.set_size(window_bytes);
         (self.has_short_answer, self.request_offset) = (false, 0);
+        self.is_window_limited = false;
         // The server may have had nothing to send before this request.
         self.refills.cancel_sample();
         (self.answer_bytes, self.has_short_segment) = (0, true);

@@ -272,7 +272,8 @@ impl ServerWindows {
         let (buffer, budget) = (&input.buffer, &self.budget);
         let grant_bytes = flow.compute_grant(buffer, unsent_bytes, budget, (quantum, wait), now);
         flow.grant_bytes = Some(grant_bytes);
-        flow.has_waited = self.turns.is_bulk(flow.id, now) && !flow.has_message_ended(buffer);
+        flow.has_waited = self.turns.is_bulk(flow.id, now)
+            && (flow.is_window_limited || !flow.has_message_ended(buffer));
         // Equal costs would keep streams at equal virtual times. A stream that returns from its round trip
         // would then wait for all of them, whatever its weight.
         let cost = self.rng.random_range(grant_bytes / 2..=grant_bytes * 3 / 2);
@@ -546,6 +547,7 @@ impl ServerWindows {
         if let Some(sample) = flow.flights.take_sample(byte_count, now) {
             let is_bulk = self.turns.is_bulk(flow.id, now);
             let delay = sample.saturating_sub(flow.flights.get_round_trip(min_rtt));
+            flow.is_window_limited = delay < MIN_ROUTE_CHANGE.max(min_rtt / 4);
             if is_bulk && delay > MIN_ROUTE_CHANGE {
                 // Windows that never close can hold a queue that nothing else confirms to a link.
                 self.source.lock().delay.record_answer(delay, now);
