@@ -347,14 +347,18 @@ impl ServerWindows {
             self.await_silence(flow, buffer, now);
             return Ok(Some(ReadKind::Turn));
         }
-        // An ACK must not cover a segment that may end the message, until that has been counted.
-        if buffer.needs_ack_to_widen() && buffer.has_uncounted_bytes(socket) {
-            return Ok(None);
-        }
-        if mem::take(&mut flow.needs_ack) {
-            if flow.has_message_ended(buffer) && buffer.needs_ack_to_widen() {
+        let is_starved = unsent_bytes < STARVED_BYTES && buffer.get_pending_bytes() > 0;
+        if buffer.needs_ack_to_widen() && (flow.needs_ack || is_starved) {
+            if buffer.has_uncounted_bytes(socket) {
+                // The ACK would cover a segment that may end the message.
+                return Ok(None);
+            }
+            // A message can also end in a full segment.
+            if flow.has_message_ended(buffer) || !self.budget.is_loaded() {
                 buffer.widen_window(socket, FIRST_WINDOW_BYTES)?;
             }
+        }
+        if mem::take(&mut flow.needs_ack) {
             send_pending_ack(socket)?;
         }
         if has_room && flow.state == FlowState::Idle {
@@ -368,7 +372,6 @@ impl ServerWindows {
         let is_incomplete = flow.read_at.is_some_and(|time| time > now)
             && flow.state == FlowState::Receiving
             && self.budget.is_loaded();
-        let is_starved = unsent_bytes < STARVED_BYTES && buffer.get_pending_bytes() > 0;
         Ok((is_starved && !is_incomplete).then_some(ReadKind::Peek))
     }
 
