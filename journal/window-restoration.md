@@ -60,6 +60,16 @@ The exit now reads it from `TCP_INFO`, and opens a whole window while it is low.
 
 **A lost segment looks like a silent server.** A surge overflows the FIFO a little. Restoring after 0.25 s gave 15 to 25 servers that waited for their retransmission timeout 35 kB each.
 
+**The pending ACK was the wrong tool for an exit with the privilege.** It left 1 window of 260 at 12.3 kB, since a peek had acknowledged a segment that arrived after the count. A message that ends in a full segment also escaped it.
+And the larger buffers raised the added p99 of `repeated-wake` on Linux 7.3 from 26 to 55 ms; with only that rule off it was 33 (one seed each).
+Such an exit now reads `tcpi_rcv_wnd` once the server is silent, and sends a challenge if that is below a first flight or unknown. Any other counts again just before the ACK, and on an idle line takes every segment for the last.
+
+| Windows below a first flight, seconds after an answer, at 20 and 200 Mbit/s | With the privilege | Without |
+|---|--:|--:|
+| 300 answers of 3 to 110 kB, in turn and 30 at once | 0 | 0 |
+| 120 answers of whole segments, in turn | 0 | 0; 3 before the rule for an idle line |
+| 60 answers of whole segments, 30 at once | 0 | 2, of which one cut its reply |
+
 ## Cost
 
 - Simultaneous requests with answers below 14 kB wait for the line in both modes. The last of 180 answers of 12 kB at 10 Mbit/s began after 3.3 s.
@@ -70,5 +80,5 @@ The exit now reads it from `TCP_INFO`, and opens a whole window while it is low.
 
 ## Open
 
-If a message ends in a full segment, or the delayed ACK's timer has expired, its last ACK can leave a window of 9 to 14 kB. One of the 260 windows above was 12.3 kB.
-With the privilege, a challenge ACK repairs that after a turn, but not after a low-rate message.
+The last cell above. To take every full segment for the last under load, or to keep `rcv_ssthresh` at two first flights, lets each request bring 52 to 58 kB instead of 36.
+By calculation, the gap of `staggered-wake` without the privilege would then rise from 0.7 s to about 1 s. We ran neither.
