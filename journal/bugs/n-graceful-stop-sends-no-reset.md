@@ -29,4 +29,6 @@ In 3 of 11 runs with 102 streams at an endpoint, one slow download got no reset 
 Why its own circuits carried none was not traced. A client that is between circuits during that second is enough, so the repair covers any cause: one report resets all streams of that process.
 
 The report does not name the process, and a paused relay can delay it past a restart. So it covers only streams that had opened before its circuit was built, or more than 5 s earlier, after which the circuit would have been torn down.
-`report_of_a_stop_resets_the_far_ends_earlier_streams_on_other_circuits` checks both sides of that line.
+`report_of_a_stop_resets_the_far_ends_earlier_streams_on_other_circuits` checks both sides of that line. Eleven further runs reset every stream.
+
+A review pointed out that a link with a long queue can outlive 5 s. The rule of 5 s therefore no longer applies to a circuit that is stalled.

@@ -46,7 +46,7 @@ pub struct CircuitSet {
 pub struct Circuit {
     pub id: CircuitId,
     pub route: Route,
-    health: CircuitHealth,
+    pub health: CircuitHealth,
     pub round_trip: Option<Duration>,
     /// A hop is shutting down, the guard is no longer in use, or two hops are no longer independent.
     is_obsolete: bool,

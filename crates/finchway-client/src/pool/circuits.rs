@@ -24,7 +24,7 @@ use crate::{
     route::{Route, Step},
 };
 
-/// A circuit that delays a report for longer is torn down first, as P2 promises.
+/// A circuit that delays a report for longer counts as stalled.
 const MAX_REPORT_DELAY: Duration = Duration::from_secs(5);
 
 pub fn handle_event(state: &mut State, id: CircuitId, event: CircuitEvent) {
@@ -167,8 +167,10 @@ fn list_streams_of_stopped_far_end(
     let group = &state.groups[group_id];
     // A stream that has opened later may belong to the process that replaces the stopped one.
     let circuit = group.circuits.iter().find(|circuit| circuit.id == id);
-    let running_time =
-        (state.now.checked_sub(MAX_REPORT_DELAY)).max(circuit.map(|circuit| circuit.built_at));
+    let is_stalled = circuit.is_none_or(|circuit| circuit.health == CircuitHealth::Stalled);
+    let running_time = (state.now.checked_sub(MAX_REPORT_DELAY))
+        .filter(|_| !is_stalled)
+        .max(circuit.map(|circuit| circuit.built_at));
     let earlier_ids = (state.groups.iter())
         .filter(|other| other.far_end == group.far_end)
         .flat_map(Group::iter_streams)
