@@ -126,6 +126,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [directory-recovery](directory-recovery.md): Restarts, lying authorities and wrong clocks.
 - [network-successors](network-successors.md): Replacing authorities in a running network.
 - [configuration](configuration.md): Flat files, units, errors and reloads.
+- [upgrades](upgrades.md): Passing streams to the next program by `execve`.
 - [operations](operations.md): `testnet up`, `status` and the Debian package.
 - [manual-structure](manual-structure.md): The manual's layout, and which known issues are not bugs.
 - [exit-resolver](exit-resolver.md): An exit's DNS, and reporting its own failures.

@@ -16,6 +16,7 @@ mod commands;
 mod context;
 mod eviction;
 mod forwarder;
+mod handover;
 #[cfg(any(test, feature = "testing"))]
 mod invariants;
 mod links;

@@ -100,6 +100,8 @@ pub enum StreamChange {
     Opened,
     /// The stream's circuit was torn down.
     Detached,
+    /// The far end has the stream from the previous program of its process.
+    Restored,
     Finished,
     Reset(ResetReason),
 }

@@ -67,6 +67,7 @@ pub(crate) use self::{
     stream_input::{KERNEL_BUFFER_BYTES, StreamInput},
 };
 use crate::{PACKET_HEADER_BYTES, SocketIo, Uplink, table::StreamKey};
+pub(crate) use receive_buffer::saved::SavedBuffer;
 
 /// The payload of a full segment with timestamps.
 const SEGMENT_PAYLOAD_BYTES: usize = 1448;

@@ -48,6 +48,8 @@ pub use statistics::{EvictionReason, Statistics};
 pub use stream::{
     client_end::{StreamEvent, StreamUpdate},
     io::{EventSource, ReadinessSource, StreamIo, TcpStreamIo},
+    registry::SavedRegistry,
+    state::SavedStream,
     token_scope::TokenScope,
 };
 pub use table::{Address, ChannelKey, LinkKey};

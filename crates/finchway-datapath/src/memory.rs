@@ -53,6 +53,11 @@ const GROWTH_DIVISOR: usize = 4;
 pub type Permit = Box<dyn Reservation>;
 
 pub trait Reservation: Send + Sync {
+    /// Returns the identity that a stream's client has proved, which an upgrade must keep.
+    fn get_client(&self) -> Option<finchway_protocol::identity::Identity> {
+        None
+    }
+
     /// Counts a standby as a whole circuit. An error tears it down once it has carried more than a standby may.
     fn activate(&mut self) -> Result<(), finchway_protocol::reason::RefusalReason> {
         Ok(())

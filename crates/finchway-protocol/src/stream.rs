@@ -10,8 +10,8 @@ mod sender;
 
 use std::{collections::VecDeque, time::Duration};
 
-pub use receiver::{StreamReceiver, WindowMemory};
-pub use sender::StreamSender;
+pub use receiver::{SavedReceiver, StreamReceiver, WindowMemory};
+pub use sender::{SavedSender, StreamSender};
 
 /// How long the far end keeps a detached stream while it has room, unless it is configured otherwise.
 pub const DEFAULT_RESUME_TIMEOUT: Duration = Duration::from_secs(15 * 60);

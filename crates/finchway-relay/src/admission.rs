@@ -221,6 +221,13 @@ impl Admission {
         })
     }
 
+    /// Returns [`StreamLeases::lasting`] for a stream that an earlier program of this process has admitted.
+    pub fn create_lasting_leases(&self) -> [Lease; 2] {
+        let (ledger, holder) = (&self.state.lock().ledger, Holder::create_unique());
+        [&ledger.streams, &ledger.descriptors]
+            .map(|pool| pool.create_lease(Some(holder), UNIT_WEIGHT))
+    }
+
     /// Takes a descriptor for a connection from `address`.
     pub fn admit_connection(&self, address: Holder) -> Result<LinkLeases, RefusalReason> {
         let holder = self.get_holder(address);

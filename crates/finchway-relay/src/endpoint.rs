@@ -4,7 +4,9 @@ mod authorization;
 mod stream_owners;
 
 use std::{
+    io,
     net::SocketAddr,
+    os::fd::RawFd,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -24,7 +26,7 @@ use finchway_protocol::{
 use finchway_storage::DataDirectory;
 use finchway_transport::{
     Circuit, CircuitEvent, DataPathSettings, DataPathStatus, Link, Pacing, PendingStream,
-    tls::Accepted,
+    handover::InheritedState, tls::Accepted,
 };
 use futures_util::TryFutureExt;
 use parking_lot::{Mutex, RwLock};
@@ -125,9 +127,25 @@ impl Endpoint {
         data_directory: Arc<DataDirectory>,
         registry: &mut Registry,
     ) -> Result<Self, DaemonError> {
+        Self::take_over(
+            settings,
+            data_directory,
+            registry,
+            InheritedState::default(),
+        )
+        .await
+    }
+
+    /// Starts with the streams and sockets of the endpoint that has called [`Self::hand_over`].
+    pub async fn take_over(
+        settings: EndpointSettings,
+        data_directory: Arc<DataDirectory>,
+        registry: &mut Registry,
+        inherited: InheritedState,
+    ) -> Result<Self, DaemonError> {
         settings.validate()?;
         let identity_key = data_directory.load_or_create_identity_key()?;
-        let listeners = bind_listeners(&settings.listen)?;
+        let listeners = bind_listeners(&settings.listen, inherited.listeners)?;
         let server = Server::start(
             &settings.data_path,
             settings.max_circuits,
@@ -149,7 +167,17 @@ impl Endpoint {
             .data_path
             .set_resume_timeout(state.settings.read().get_resume_timeout());
         (state.server.tasks).spawn_control(retest_full_uplink(state.clone()));
-        start_accepting(&state, listeners, &identity_key);
+        let owners = &state.stream_owners;
+        state.server.restore_streams(inherited.streams, |stream| {
+            owners.register_stream(stream.aborter, stream.client)
+        });
+        owners.abort_unauthorized_streams(&state.settings.read().authorized_clients);
+        start_accepting(
+            &state,
+            listeners,
+            inherited.monitor_connections,
+            &identity_key,
+        );
         Ok(Self(HopOwner(state)))
     }
 
@@ -186,6 +214,11 @@ impl Endpoint {
         Ok(())
     }
 
+    /// Calls `execute` with the descriptor of the endpoint's state. If that returns, the endpoint continues.
+    pub async fn hand_over(&self, execute: impl FnOnce(RawFd) -> io::Error) -> io::Error {
+        self.0.server.hand_over(execute).await
+    }
+
     /// Rejects new streams, and waits up to `shutdown_timeout` for the open ones to finish.
     pub async fn shut_down(&self) {
         let get_timeout = || self.0.settings.read().shutdown_timeout;
@@ -203,7 +236,9 @@ impl EndpointState {
 
     fn forward_stream(&self, stream: PendingStream, circuit: Holder, client: Option<Identity>) {
         // Registered before the check, so that a concurrent reload cannot miss the stream.
-        let registration = self.stream_owners.register_stream(&stream, client);
+        let registration = self
+            .stream_owners
+            .register_stream(stream.create_aborter(), client);
         if !self.is_authorized(client.as_ref()) {
             return stream.reject(ResetReason::NotPermitted);
         }

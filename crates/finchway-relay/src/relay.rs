@@ -19,14 +19,14 @@ mod store;
 mod stream_destinations;
 mod uplink;
 
-use std::sync::Arc;
+use std::{io, os::fd::RawFd, sync::Arc};
 
 use finchway_directory::{LineRates, Publisher, PublisherStatus, Roles};
 use finchway_protocol::reason::RefusalReason;
 use finchway_storage::DataDirectory;
 use finchway_transport::{
-    DataPathSettings, DataPathStatus, host_warnings::list_host_warnings, tls::Connector,
-    window_withdrawal::WithdrawalStatus,
+    DataPathSettings, DataPathStatus, handover::InheritedState, host_warnings::list_host_warnings,
+    tls::Connector, window_withdrawal::WithdrawalStatus,
 };
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
@@ -82,6 +82,22 @@ impl Relay {
         data_directory: Arc<DataDirectory>,
         registry: &mut Registry,
     ) -> Result<Self, DaemonError> {
+        Self::take_over(
+            settings,
+            data_directory,
+            registry,
+            InheritedState::default(),
+        )
+        .await
+    }
+
+    /// Starts with the streams and sockets of the relay that has called [`Self::hand_over`].
+    pub async fn take_over(
+        settings: RelaySettings,
+        data_directory: Arc<DataDirectory>,
+        registry: &mut Registry,
+        inherited: InheritedState,
+    ) -> Result<Self, DaemonError> {
         settings.validate()?;
         let identity_key = data_directory.load_or_create_identity_key()?;
         let quota = Arc::new(Quota::load(
@@ -89,7 +105,7 @@ impl Relay {
             settings.quota_start_day,
             data_directory.clone(),
         )?);
-        let listeners = bind_listeners(&settings.listen)?;
+        let listeners = bind_listeners(&settings.listen, inherited.listeners)?;
         let testing_network = settings.directory.testing_network;
         let server = Server::start(
             &DataPathSettings {
@@ -148,7 +164,20 @@ impl Relay {
         tasks.spawn_control(state.clone().maintain_line_rates(data_directory));
         tasks.spawn_control(retest_full_uplink(state.clone()));
         tasks.spawn_control(state.exit_host.clone().purge_resolver_cache());
-        start_accepting(&state, listeners, &identity_key);
+        state.server.restore_streams(inherited.streams, |stream| {
+            let registration = state.stream_destinations.create_registration();
+            if let Ok(address) = stream.socket.peer_addr() {
+                // No destination is blocked yet.
+                let _ = (registration.clone()).set_destination(address, stream.aborter);
+            }
+            Box::new(registration)
+        });
+        start_accepting(
+            &state,
+            listeners,
+            inherited.monitor_connections,
+            &identity_key,
+        );
         Ok(Self(HopOwner(state)))
     }
 
@@ -205,6 +234,16 @@ impl Relay {
         Ok(())
     }
 
+    /// Starts to save what the relay otherwise saves only at intervals.
+    pub fn save_state(&self) {
+        self.0.quota.save_exact_usage(self.0.get_traffic_bytes());
+    }
+
+    /// Calls `execute` with the descriptor of the relay's state. If that returns, the relay continues.
+    pub async fn hand_over(&self, execute: impl FnOnce(RawFd) -> io::Error) -> io::Error {
+        self.0.server.hand_over(execute).await
+    }
+
     /// Asks clients to move their circuits, and waits up to `shutdown_timeout` until they have
     /// and until the streams that exit here have finished.
     pub async fn shut_down(&self) {
@@ -224,6 +263,6 @@ fn enable_window_withdrawal(server: &Server, settings: &RelaySettings) -> Result
 
 impl Drop for Relay {
     fn drop(&mut self) {
-        self.0.quota.save_exact_usage(self.0.get_traffic_bytes());
+        self.save_state();
     }
 }

@@ -3,6 +3,7 @@
 mod circuit;
 mod connection;
 mod destination;
+mod handover;
 mod idle_link;
 mod stream;
 mod tasks;
@@ -35,7 +36,7 @@ use tokio::{
     time::{Instant, interval, sleep},
 };
 
-use self::{circuit::PendingHandshake, tasks::Tasks, tls_pacer::TlsPacer};
+use self::{circuit::PendingHandshake, handover::Handover, tasks::Tasks, tls_pacer::TlsPacer};
 pub use self::{
     circuit::{Peer, PendingAuthorization, add_link},
     connection::{bind_listeners, remove_covered_addresses, start_accepting},
@@ -154,6 +155,7 @@ pub struct Server {
     descriptors_scarce: Notify,
     stream_sweeps: Throttle,
     tls_pacer: TlsPacer,
+    handover: Handover,
     pending_handshakes: Mutex<VecDeque<PendingHandshake>>,
     is_shutting_down: AtomicBool,
 }
@@ -174,6 +176,7 @@ impl Server {
             descriptors_scarce: Notify::new(),
             stream_sweeps: Throttle::new(STREAM_SWEEP_INTERVAL),
             tls_pacer: TlsPacer::new(),
+            handover: Handover::default(),
             pending_handshakes: Mutex::default(),
             is_shutting_down: AtomicBool::new(false),
             data_path,

@@ -130,6 +130,21 @@ impl Node {
         Ok(())
     }
 
+    /// Replaces the daemon's program with itself, and waits for that.
+    pub fn upgrade(&self) -> Result<()> {
+        let mut command = Command::new(&self.command[0]);
+        let output = command
+            .args(["upgrade", "--config"])
+            .arg(self.get_config_path())
+            .output()?;
+        ensure!(
+            output.status.success(),
+            "{}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        Ok(())
+    }
+
     /// Returns the ID of the most recently started process.
     pub fn get_pid(&self) -> Option<u32> {
         self.process.as_ref().map(Child::id)

@@ -23,7 +23,8 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    Circuit, CircuitAcceptor, Link, LocalStream, local_stream, window_withdrawal::WindowWithdrawer,
+    Circuit, CircuitAcceptor, Link, LocalStream, linux_socket::LinuxSocket, local_stream,
+    window_withdrawal::WindowWithdrawer, worker::Worker,
 };
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
@@ -48,6 +49,8 @@ pub(crate) enum Request {
     RearmSocket(RawFd),
     /// Tears down the circuits that end at this node, with the reason `Stopped`.
     ReportStop,
+    /// The worker's thread sends the worker and a channel, on which it waits for the worker's return.
+    Pause(std::sync::mpsc::Sender<(Worker, std::sync::mpsc::Sender<Worker>)>),
     Stop,
 }
 
@@ -83,6 +86,13 @@ impl Inboxes {
     ) -> Result<(Initiator, HandshakeRequest), HandshakeError> {
         let offer = self.extensions.to_list(ExtensionScope::Circuit);
         Initiator::start_with_offer(identity, onion_key, position, offer)
+    }
+
+    pub fn wrap_destination(&self, socket: std::net::TcpStream) -> Socket {
+        match self.window_withdrawer.get() {
+            Some(withdrawer) => withdrawer.wrap_socket(socket),
+            None => Arc::new(LinuxSocket(socket)),
+        }
     }
 
     pub fn get_worker_count(&self) -> usize {

@@ -19,7 +19,10 @@ use tracing::level_filters::LevelFilter;
 use crate::{
     config::{DEFAULT_SOCKS_LISTEN, format_effective_config, write_user_config},
     connect::{ConnectArguments, run_connect},
-    daemon::{Client, run_daemon},
+    daemon::{
+        CheckHandoverArguments, Client, UpgradeArguments, check_handover, request_upgrade,
+        run_daemon,
+    },
     network::{format_network_file, sign_network_file},
     run::{RunArguments, run_program},
     serve::{ServeArguments, ServiceKeyArguments, run_serve, run_service_key},
@@ -140,6 +143,13 @@ pub enum Command {
     ///
     /// The effect is that of SIGHUP. The exit status is 2 if the daemon rejects the file.
     Reload(DaemonSelector),
+    /// Replace the program of a running relay or endpoint, and keep its streams
+    ///
+    /// The command ends once the new program serves. If that rejects the configuration or the
+    /// streams' state, the old one continues.
+    Upgrade(UpgradeArguments),
+    #[command(hide = true)]
+    CheckHandover(CheckHandoverArguments),
     /// Share a network's authorities, or replace them
     #[command(subcommand)]
     Network(NetworkCommand),
@@ -231,6 +241,8 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
             print_result(&format_relays(&daemon.find_data_directory()?, json)?)?
         }
         Command::Reload(daemon) => request_reload(&daemon.find_config_path()?)?,
+        Command::Upgrade(arguments) => print_result(&request_upgrade(arguments)?)?,
+        Command::CheckHandover(arguments) => print_result(check_handover(arguments)?)?,
         Command::Network(NetworkCommand::Show(config)) => {
             print_result(&format_network_file(&config.path)?)?
         }

@@ -43,6 +43,18 @@ const STARTUP_KEYS: [&str; 10] = [
     "history_file",
 ];
 
+/// Those of them that an upgrade cannot change either, because its start could fail or lose the streams.
+const FIXED_KEYS: [&str; 4] = [
+    "data_directory",
+    "metrics_listen",
+    "testing_network",
+    "listen",
+];
+const RESTART_MESSAGE: &str = "changing this key requires a restart";
+
+/// The values of [`FIXED_KEYS`].
+pub type FixedSettings = toml::Table;
+
 /// The keys that are particular to one kind of daemon.
 pub trait KindConfig: DeserializeOwned + Serialize + Send + Sync + 'static {
     const KIND: NodeKind;
@@ -102,9 +114,32 @@ impl<K: KindConfig> Config<K> {
                 ),
                 _ => table.get(key) != running_table.get(key),
             }) {
-            Some(key) => Err(self
-                .file
-                .reject_key(key, "changing this key requires a restart")),
+            Some(key) => Err(self.file.reject_key(key, RESTART_MESSAGE)),
+            None => Ok(()),
+        }
+    }
+
+    pub fn get_fixed_settings(&self) -> FixedSettings {
+        let mut table = self.to_table();
+        let directory = std::path::absolute(&self.common.data_directory).unwrap_or_default();
+        let directory = std::path::PathBuf::from_iter(directory.components());
+        table.insert(
+            "data_directory".into(),
+            directory.display().to_string().into(),
+        );
+        table.retain(|key, _| FIXED_KEYS.contains(&key));
+        table
+    }
+
+    /// Fails unless the file at `path` can start a daemon in place of one with `running_settings`.
+    pub fn check_takeover(
+        path: &Path,
+        running_settings: &FixedSettings,
+    ) -> Result<(), ConfigError> {
+        let (config, _) = Self::load(path)?;
+        let settings = config.get_fixed_settings();
+        match (FIXED_KEYS.into_iter()).find(|&key| settings.get(key) != running_settings.get(key)) {
+            Some(key) => Err(config.file.reject_key(key, RESTART_MESSAGE)),
             None => Ok(()),
         }
     }

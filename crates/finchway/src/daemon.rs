@@ -5,9 +5,11 @@ mod client;
 mod client_group;
 mod kinds;
 mod services;
+mod upgrade;
 
 use std::{
-    io,
+    env, io,
+    os::fd::RawFd,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -25,6 +27,7 @@ use finchway_directory::{DirectoryHandle, DirectorySettings};
 use finchway_metrics::{Metrics, Readiness, serve_metrics};
 use finchway_protocol::identity::Identity;
 use finchway_storage::DataDirectory;
+use finchway_transport::handover::InheritedState;
 use prometheus_client::registry::Registry;
 use sd_notify::NotifyState;
 use signal_hook::{
@@ -44,6 +47,10 @@ pub use self::client::Client;
 pub use self::client_group::run_client_group;
 pub use self::services::NOT_A_CLIENT;
 use self::services::{HiddenServices, encode_event};
+pub use self::upgrade::{
+    CheckHandoverArguments, UpgradeArguments, check_handover, request_upgrade,
+};
+use self::upgrade::{Requester, Takeover, describe_unsupported_kind};
 use crate::{
     config::{Config, KindConfig},
     huge_pages,
@@ -95,6 +102,27 @@ pub trait Daemon: Sized + Send + Sync + 'static {
         Ok(())
     }
 
+    /// Like [`Self::start`], after another program's [`Self::hand_over`].
+    async fn take_over(
+        _settings: Settings<Self>,
+        _data_directory: Arc<DataDirectory>,
+        _registry: &mut Registry,
+        _inherited: InheritedState,
+    ) -> Result<Self> {
+        anyhow::bail!(describe_unsupported_kind(Self::Config::KIND))
+    }
+
+    /// Starts the writes that dropping the daemon would.
+    fn save_state(&self) {}
+
+    /// Calls `execute` with the descriptor of the daemon's state. If that returns, the daemon continues.
+    fn hand_over(
+        &self,
+        _execute: impl FnOnce(RawFd) -> io::Error + Send,
+    ) -> impl Future<Output = io::Error> + Send {
+        async { io::Error::other(describe_unsupported_kind(Self::Config::KIND)) }
+    }
+
     /// Lets streams move or finish. Dropping the daemon instead resets them.
     async fn shut_down(&self) {}
 }
@@ -118,6 +146,13 @@ fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) ->
     let hangups = listen_for_hangups()?;
     #[cfg(feature = "testnet")]
     crate::testnet::apply_parent_death_signal()?;
+    let (inherited, requester) = Takeover::receive_state()?
+        .map(|takeover| (takeover.state, takeover.requester))
+        .unzip();
+    let start_daemon = async |settings, data_directory, registry: &mut Registry| match inherited {
+        Some(state) => D::take_over(settings, data_directory, registry, state).await,
+        None => start_daemon(settings, data_directory, registry).await,
+    };
     start_log_thread()?;
     let (config, settings) = Config::load(config_path)?;
     let runtime = create_runtime(config.data_path.worker_threads)?;
@@ -131,6 +166,7 @@ fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) ->
         settings,
         start_daemon,
         hangups,
+        requester,
     ))?;
     // This drops the daemon, which saves its final state.
     drop(runtime);
@@ -194,6 +230,7 @@ async fn handle_signals<D: Daemon>(
     settings: Settings<D>,
     start_daemon: impl Start<D>,
     mut hangups: Signal,
+    requester: Option<Requester>,
 ) -> Result<(Arc<DataDirectory>, StatusServer, Duration)> {
     let mut terminations = signal(SignalKind::terminate())?;
     let mut interrupts = signal(SignalKind::interrupt())?;
@@ -214,6 +251,9 @@ async fn handle_signals<D: Daemon>(
     .await?;
     is_starting.store(false, Ordering::SeqCst);
     notify_service_manager(&[NotifyState::Ready]);
+    if let Some(requester) = requester {
+        requester.report_success();
+    }
 
     let reloaded_service = service.clone();
     tokio::spawn(async move {
@@ -280,6 +320,8 @@ async fn start_services<D: Daemon>(
         identity,
         start_time,
         registry,
+        binary_path: env::current_exe().context("cannot read /proc/self/exe")?,
+        data_directory: data_directory.clone(),
         config_path: config_path.to_owned(),
         startup_config: config,
         reserve: Arc::default(),
@@ -308,6 +350,9 @@ struct Service<D: Daemon> {
     identity: Identity,
     start_time: Instant,
     registry: Arc<Registry>,
+    /// Read at the start, since it changes when a package replaces the file.
+    binary_path: PathBuf,
+    data_directory: Arc<DataDirectory>,
     config_path: PathBuf,
     startup_config: Config<D::Config>,
     reserve: Arc<DescriptorReserve>,
@@ -350,6 +395,10 @@ impl<D: Daemon> Service<D> {
                     .map(ClientCore::renew_identity)
                     .is_some(),
             ),
+            Request::Upgrade(binary) => {
+                let start_upgrade = |stream| _ = tokio::spawn(self.upgrade(binary, stream));
+                return Response::Session(Box::new(start_upgrade));
+            }
             Request::Serve(entry) => match self.daemon.get_services() {
                 Some(services) => {
                     let start_session =

@@ -28,8 +28,8 @@ pub use self::{
     selector::{ClientSelector, DaemonSelector, is_daemon_running},
     server::{DescriptorReserve, Response, StatusServer},
     socket::{
-        ConfigFileId, ReloadRejection, Request, fetch_report, fetch_response, open_session,
-        request_reload,
+        ConfigFileId, ReloadRejection, Request, check_config_file, fetch_report, fetch_response,
+        open_session, request_reload,
     },
     streams::{format_streams, request_new_identity},
     top::run_top,

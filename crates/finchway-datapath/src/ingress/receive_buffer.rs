@@ -5,6 +5,7 @@
 //! that. Its two units are *bytes* of payload, and the *memory* that Linux charges for them.
 
 mod restoration;
+pub(super) mod saved;
 
 use std::io;
 

@@ -8,9 +8,13 @@ use super::{
     SEGMENT_PAYLOAD_BYTES,
     backlog_target::BacklogTarget,
     flow::ServerFlow,
-    receive_buffer::{DEFAULT_WINDOW_BYTES, FIRST_WINDOW_BYTES, ReceiveBuffer},
+    receive_buffer::{DEFAULT_WINDOW_BYTES, FIRST_WINDOW_BYTES, ReceiveBuffer, saved::SavedBuffer},
 };
-use crate::{memory::MemoryPressure, socket::SocketOption, stream::io::StreamIo};
+use crate::{
+    memory::MemoryPressure,
+    socket::{SocketIo, SocketOption},
+    stream::io::StreamIo,
+};
 
 /// The kernel's buffer for each direction of a stream's socket, before it grows.
 pub(crate) const KERNEL_BUFFER_BYTES: usize = 256 * 1024;
@@ -46,6 +50,14 @@ impl StreamInput {
             backlog_target: BacklogTarget::default(),
             has_loopback_peer: (io.get_socket()).is_some_and(|socket| socket.has_loopback_peer()),
         }
+    }
+
+    pub fn save_state(&self) -> SavedBuffer {
+        self.buffer.save_state()
+    }
+
+    pub fn restore_state(&mut self, saved: SavedBuffer, socket: &dyn SocketIo) {
+        self.buffer = ReceiveBuffer::restore_state(saved, socket);
     }
 
     pub fn is_paced(&self) -> bool {

@@ -1,5 +1,7 @@
 //! A stream's connection to the application or the destination.
 
+mod saved;
+
 use std::{
     io::{self, IoSlice},
     sync::Arc,
@@ -8,7 +10,9 @@ use std::{
 
 use finchway_protocol::stream::StreamSender;
 use finchway_scheduler::priority::FlowId;
+use serde::{Deserialize, Serialize};
 
+pub(crate) use self::saved::SavedConnection;
 use crate::{
     ingress::{KERNEL_BUFFER_BYTES, StreamInput},
     socket::{Pacing, Readiness, SocketIo, SocketOption, allow_would_block},
@@ -19,7 +23,7 @@ use crate::{
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
 
 /// The direction toward the application or server.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum OutputState {
     Open,
     EndSent,

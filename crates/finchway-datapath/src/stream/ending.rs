@@ -4,10 +4,14 @@
 //! and `StreamReceiver` show whether it is queued, acknowledged or delivered. The states here record
 //! everything else, and only [`Ending::handle_event`] changes them.
 
+mod saved;
+
 use std::time::Instant;
 
 use finchway_protocol::reason::ResetReason;
+use serde::{Deserialize, Serialize};
 
+pub(crate) use self::saved::SavedEnding;
 use super::drain::Drain;
 
 /// The direction from the local application or server to the other end.
@@ -23,7 +27,7 @@ pub(crate) enum SendState {
 }
 
 /// The direction from the other end to the local application or server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ReceiveState {
     /// Data is delivered until the local connection fails.
     Open,
@@ -36,7 +40,7 @@ pub(crate) enum ReceiveState {
 }
 
 /// What this end still has to exchange with the other end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum PeerState {
     /// Data and acknowledgements.
     Open,

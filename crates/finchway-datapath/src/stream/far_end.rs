@@ -9,6 +9,7 @@ use finchway_protocol::{
     message::{OpenRequest, StreamId, StreamMessage},
     stream::StreamReceiver,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::{
     history::ChannelName,
@@ -35,7 +36,44 @@ pub(crate) struct FarEnd {
     departures: [Option<(ChannelName, StreamId, u64)>; 2],
 }
 
+/// What passes to the process that replaces this one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedFarEnd {
+    is_open_at_client: bool,
+    is_open_final: bool,
+    has_delayed_open: bool,
+}
+
 impl FarEnd {
+    pub fn save_state(&self) -> SavedFarEnd {
+        let Self {
+            is_open_at_client,
+            is_open_final,
+            has_delayed_open,
+            permit: _,
+            // Only a hidden service has another scope than the default.
+            token_scope: _,
+            // No circuit outlasts the process.
+            lost_circuit_permit: _,
+            departures: _,
+        } = *self;
+        SavedFarEnd {
+            is_open_at_client,
+            is_open_final,
+            has_delayed_open,
+        }
+    }
+
+    pub fn restore_state(saved: SavedFarEnd, permit: Permit) -> Self {
+        Self {
+            permit: Some(permit),
+            is_open_at_client: saved.is_open_at_client,
+            is_open_final: saved.is_open_final,
+            has_delayed_open: saved.has_delayed_open,
+            ..Self::default()
+        }
+    }
+
     pub fn new(epoch: u32) -> Self {
         Self {
             has_delayed_open: epoch > 0,

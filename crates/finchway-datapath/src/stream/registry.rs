@@ -3,6 +3,7 @@
 mod expired_tokens;
 mod forgotten_tokens;
 mod repeated_opens;
+mod saved;
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -11,6 +12,7 @@ use std::{
 
 use finchway_protocol::{message::StreamToken, reason::ResetReason, stream::RESUME_WINDOW};
 
+pub use self::saved::SavedRegistry;
 use self::{
     expired_tokens::ExpiredTokens, forgotten_tokens::ForgottenTokens, repeated_opens::RepeatedOpens,
 };
@@ -156,6 +158,13 @@ impl StreamRegistry {
     pub fn list_open_tokens(&self) -> Vec<StreamToken> {
         let open_entries = self.entries.iter().filter(|(_, entry)| entry.is_ok());
         open_entries.map(|(token, _)| *token).collect()
+    }
+
+    /// Lists the streams that are on their way to a worker.
+    pub fn list_transfers(&self) -> Vec<StreamToken> {
+        let entries = self.entries.iter();
+        let transfers = entries.filter(|(_, entry)| entry.is_ok_and(|to| to.key.is_none()));
+        transfers.map(|(token, _)| *token).collect()
     }
 
     pub fn has_open_tokens(&self) -> bool {

@@ -2,6 +2,7 @@
 
 mod closing;
 mod memory;
+mod saved;
 mod timers;
 
 use std::{mem, time::Instant};
@@ -16,6 +17,7 @@ use finchway_protocol::{
 
 pub(crate) use self::closing::EndingAction;
 use self::memory::BufferUsage;
+pub use self::saved::SavedStream;
 use crate::{
     history::{Event, History, StreamChange, StreamOffsets, derive_stream_name},
     memory::{Charge, MemoryAccount},

@@ -3,6 +3,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+mod saved;
+
+pub use self::saved::SavedReceiver;
 use super::{ACKNOWLEDGEMENT_BYTES, ACKNOWLEDGEMENT_THRESHOLD, MIN_READ_BYTES, MIN_WINDOW};
 use crate::{
     ProtocolError,

@@ -20,6 +20,20 @@ pub(super) struct ResendBuffer {
 }
 
 impl ResendBuffer {
+    /// `data` ends at `end_offset`.
+    pub fn from_data(data: &[u8], end_offset: u64) -> Self {
+        let mut buffer = Self {
+            end_offset: end_offset - data.len() as u64,
+            ..Self::default()
+        };
+        buffer.push_data(data);
+        buffer
+    }
+
+    pub fn to_vec(&self) -> Vec<u8> {
+        Vec::from_iter(self.chunks.iter().map(|(_, chunk)| &chunk[..])).concat()
+    }
+
     pub fn push_data(&mut self, data: &[u8]) {
         for part in data.chunks(MAX_CHUNK_SIZE) {
             if self

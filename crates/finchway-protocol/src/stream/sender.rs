@@ -1,5 +1,8 @@
 use std::time::{Duration, Instant};
 
+mod saved;
+
+pub use self::saved::SavedSender;
 use super::{
     ACKNOWLEDGEMENT_BYTES, MAX_UNCONFIRMED_BYTES, MIN_READ_BYTES, MIN_WINDOW,
     resend_buffer::ResendBuffer,

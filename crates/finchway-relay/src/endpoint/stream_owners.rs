@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use finchway_protocol::{identity::Identity, reason::ResetReason};
-use finchway_transport::{PendingStream, Permit, Reservation, StreamAborter};
+use finchway_transport::{Permit, Reservation, StreamAborter};
 use parking_lot::Mutex;
 use slab::Slab;
 
@@ -25,11 +25,8 @@ struct Registration {
 
 impl StreamOwners {
     /// The entry lasts until the result is dropped.
-    pub fn register_stream(&self, stream: &PendingStream, client: Option<Identity>) -> Permit {
-        let index = self.0.lock().insert(OwnedStream {
-            client,
-            aborter: stream.create_aborter(),
-        });
+    pub fn register_stream(&self, aborter: StreamAborter, client: Option<Identity>) -> Permit {
+        let index = self.0.lock().insert(OwnedStream { client, aborter });
         Box::new(Registration {
             owners: self.clone(),
             index,
@@ -45,7 +42,11 @@ impl StreamOwners {
     }
 }
 
-impl Reservation for Registration {}
+impl Reservation for Registration {
+    fn get_client(&self) -> Option<Identity> {
+        self.owners.0.lock()[self.index].client
+    }
+}
 
 impl Drop for Registration {
     fn drop(&mut self) {

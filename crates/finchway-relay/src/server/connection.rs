@@ -63,14 +63,20 @@ pub fn remove_covered_addresses(addresses: &[SocketAddr]) -> Vec<SocketAddr> {
         .collect()
 }
 
-pub fn bind_listeners(addresses: &[SocketAddr]) -> Result<Vec<TcpListener>, DaemonError> {
+/// After an upgrade, `inherited` has the same addresses in the same order.
+pub fn bind_listeners(
+    addresses: &[SocketAddr],
+    inherited: Vec<std::net::TcpListener>,
+) -> Result<Vec<Arc<TcpListener>>, DaemonError> {
+    let mut inherited = inherited.into_iter();
     let bind_address = |address| {
-        let listener =
-            bind_listener(address).map_err(|cause| DaemonError::Listen { address, cause })?;
+        let listener = (inherited.next())
+            .map_or_else(|| bind_listener(address), TcpListener::from_std)
+            .map_err(|cause| DaemonError::Listen { address, cause })?;
         // Accepted sockets inherit this, and acknowledge a ClientHello once instead of per segment.
         let _ = set_tcp_quickack(&listener, false);
         tracing::info!("listening on {address}");
-        Ok(listener)
+        Ok(Arc::new(listener))
     };
     remove_covered_addresses(addresses)
         .into_iter()
@@ -80,7 +86,8 @@ pub fn bind_listeners(addresses: &[SocketAddr]) -> Result<Vec<TcpListener>, Daem
 
 pub fn start_accepting(
     hop: &Arc<impl Hop>,
-    listeners: Vec<TcpListener>,
+    listeners: Vec<Arc<TcpListener>>,
+    mut monitor_connections: Vec<std::net::TcpStream>,
     identity_key: &IdentityKey,
 ) {
     let handshaker = Arc::new(Handshaker {
@@ -91,19 +98,58 @@ pub fn start_accepting(
         )),
     });
     for listener in listeners {
-        let task = accept_connections(hop.clone(), listener, handshaker.clone());
+        let mut handshakes = PendingHandshakes::new(MIN_EVICTION_AGE);
+        for socket in monitor_connections.drain(..) {
+            restore_monitor_connection(hop, socket, &mut handshakes);
+        }
+        hop.get_server().handover.register_listener(&listener);
+        let task = accept_connections(hop.clone(), listener, handshakes, handshaker.clone());
         hop.get_server().tasks.spawn_control(task);
     }
+}
+
+fn restore_monitor_connection(
+    hop: &Arc<impl Hop>,
+    socket: std::net::TcpStream,
+    handshakes: &mut PendingHandshakes<Holder>,
+) {
+    let (Ok(address), Ok(socket)) = (socket.peer_addr(), TcpStream::from_std(socket)) else {
+        return;
+    };
+    let (owner, server) = (hop.clone(), hop.get_server());
+    let holder = Holder::from_address(address.ip());
+    // Its close would report the end of this process, so it stays even beyond a limit.
+    let leases = server.admission.admit_connection(holder).ok();
+    let handshake = handshakes.add_handshake(holder);
+    server.tasks.spawn_control(async move {
+        hold_monitor_connection(owner.get_server(), socket, handshake, leases).await
+    });
+}
+
+async fn hold_monitor_connection(
+    server: &Server,
+    socket: TcpStream,
+    mut handshake: PendingHandshake<Holder>,
+    leases: Option<LinkLeases>,
+) {
+    let registration = server.handover.register_monitor_connection(&socket);
+    // This is dropped before the socket, whose descriptor could then be reused.
+    let eviction = async {
+        let _registration = registration;
+        handshake.run_until_evicted(pending::<()>()).await
+    };
+    hold_connection(socket, eviction).await;
+    drop(leases);
 }
 
 /// Never waits for the backlog: the kernel's accept queue has no limit per source address.
 async fn accept_connections<H: Hop>(
     hop: Arc<H>,
-    listener: TcpListener,
+    listener: Arc<TcpListener>,
+    mut handshakes: PendingHandshakes<Holder>,
     handshaker: Arc<Handshaker>,
 ) {
     let server = hop.get_server();
-    let mut handshakes = PendingHandshakes::new(MIN_EVICTION_AGE);
     let authority_slots = Arc::new(Semaphore::new(MAX_AUTHORITY_CONNECTIONS));
     loop {
         let (socket, peer_address) = accept_connection(&listener).await;
@@ -229,8 +275,7 @@ impl Handshaker {
         match timeout_at(deadline, handshake.receive_client_hello(&socket)).await {
             Ok(Some(Ok(()))) => {}
             Ok(Some(Err(_))) if answer_preamble(&socket) => {
-                hold_connection(socket, handshake.run_until_evicted(pending::<()>())).await;
-                return drop(leases);
+                return hold_monitor_connection(server, socket, handshake, Some(leases)).await;
             }
             Ok(None) => {
                 // A client takes a close without a reason for a failed guard.

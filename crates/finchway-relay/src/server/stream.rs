@@ -2,7 +2,10 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use finchway_protocol::reason::{RefusalReason, ResetReason};
+use finchway_protocol::{
+    identity::Identity,
+    reason::{RefusalReason, ResetReason},
+};
 use finchway_transport::{Pacing, PendingStream, Permit, Reservation, reset_check::confirm_reset};
 use tokio::{
     net::TcpStream,
@@ -23,16 +26,38 @@ const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CANCELLED_OPENS: usize = 8;
 const CANCELLED_OPEN_TIMEOUT: Duration = Duration::from_secs(4);
 
-struct StreamPermit {
+pub(super) struct StreamPermit {
     _uplink_share: Lease,
     descriptor: Option<Lease>,
-    _registration: Permit,
+    registration: Permit,
     /// The connection's local and remote address, if a network can lose its packets.
     addresses: Option<(SocketAddr, SocketAddr)>,
     runtime: Handle,
 }
 
+impl StreamPermit {
+    /// `addresses` are the connection's local and remote one.
+    pub fn new(
+        [uplink_share, descriptor]: [Lease; 2],
+        registration: Permit,
+        addresses: Option<(SocketAddr, SocketAddr)>,
+    ) -> Self {
+        Self {
+            _uplink_share: uplink_share,
+            descriptor: Some(descriptor),
+            registration,
+            addresses: addresses
+                .filter(|(local, peer)| local.ip() != peer.ip() && !peer.ip().is_loopback()),
+            runtime: Handle::current(),
+        }
+    }
+}
+
 impl Reservation for StreamPermit {
+    fn get_client(&self) -> Option<Identity> {
+        self.registration.get_client()
+    }
+
     fn record_reset(&mut self) {
         if let Some((local, peer)) = self.addresses {
             let descriptor = self.descriptor.take();
@@ -65,7 +90,7 @@ pub fn open_stream(
         server.uplink_exhausted.notify_waiters();
     }
     let StreamLeases {
-        lasting: [uplink_share, descriptor],
+        lasting,
         connecting,
     } = match result {
         Ok(leases) => leases,
@@ -80,7 +105,9 @@ pub fn open_stream(
     };
     let slow_connects = server.admission.slow_connects.clone();
     let cancelled_opens = server.admission.cancelled_opens.clone();
+    let connects = server.handover.connects.clone();
     server.tasks.spawn_control(async move {
+        let _guard = connects.read().await;
         let result = tokio::select! {
             biased;
             result = timeout(OPEN_TIMEOUT, connect) => result,
@@ -89,15 +116,7 @@ pub fn open_stream(
         match result {
             Ok(Ok(socket)) => {
                 let addresses = socket.local_addr().ok().zip(socket.peer_addr().ok());
-                let permit = StreamPermit {
-                    _uplink_share: uplink_share,
-                    descriptor: Some(descriptor),
-                    _registration: registration,
-                    addresses: addresses.filter(|(local, peer)| {
-                        local.ip() != peer.ip() && !peer.ip().is_loopback()
-                    }),
-                    runtime: Handle::current(),
-                };
+                let permit = StreamPermit::new(lasting, registration, addresses);
                 if let Err(error) = stream.accept(socket, pacing, Box::new(permit)) {
                     tracing::debug!("cannot hand a destination socket to the data path: {error}");
                 }

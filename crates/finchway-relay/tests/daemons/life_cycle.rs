@@ -81,6 +81,18 @@ async fn a_stream_resumes_through_a_restarted_middle() {
 }
 
 #[tokio::test]
+async fn an_exit_keeps_its_circuits_if_the_next_program_cannot_be_executed() {
+    let network = Network::start().await;
+    let (circuit, mut stream) = network.open_echo_stream().await;
+    let exit = network.relays[2].get_daemon();
+    let error = exit.hand_over(|_| ErrorKind::OutOfMemory.into()).await;
+    assert_eq!(error.kind(), ErrorKind::OutOfMemory);
+    stream.check_echo(5000).await;
+    circuit.close();
+    network.check_recovery().await;
+}
+
+#[tokio::test]
 async fn a_draining_middle_relays_until_its_circuits_have_moved() {
     let network = Network::start().await;
     let middle = &network.relays[1];

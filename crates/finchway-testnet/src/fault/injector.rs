@@ -146,8 +146,13 @@ impl Injector<'_> {
                     fault.node,
                     fault.period.start
                 );
-                self.apply_fault(fault, daemon)
+                self.apply_fault(fault, daemon)?;
+                if fault.kind == FaultKind::Upgrade {
+                    fault.period.end = clock.now();
+                }
+                Ok(())
             }
+            Transition::End if fault.kind == FaultKind::Upgrade => Ok(()),
             Transition::End => {
                 self.revert_fault(fault, daemon)?;
                 fault.period.end = clock.now();
@@ -172,6 +177,7 @@ impl Injector<'_> {
                 node.send_signal(Signal::SIGKILL)
             }
             FaultKind::Terminate => node.send_signal(Signal::SIGTERM),
+            FaultKind::Upgrade => node.upgrade()?,
             FaultKind::Pause => node.send_signal(Signal::SIGSTOP),
             FaultKind::ChangeAddress => {
                 let generation = self

@@ -152,7 +152,7 @@ impl Disruption<'_> {
         } else {
             RESUME_WINDOW
         };
-        self.is_at_stream_end && (self.fault.kind.ends_process() || duration >= timeout)
+        self.is_at_stream_end && (self.fault.kind.ends_streams() || duration >= timeout)
     }
 
     fn cuts_destination_connection(&self) -> bool {

@@ -132,7 +132,9 @@ impl NodeHistory {
                 )?;
             }
         }
-        summary.close_streams();
+        for _ in 0..2 {
+            summary.advance_process();
+        }
         Ok(Self {
             channels: summary.channels.into_values().collect(),
             streams: summary.streams,
@@ -158,6 +160,8 @@ struct Summary {
     channels: BTreeMap<ChannelName, ChannelRecord>,
     /// The streams of the current process.
     open_streams: HashMap<u64, StreamRecord>,
+    /// Those of the process before it, which an upgrade restores.
+    previous_streams: HashMap<u64, StreamRecord>,
     streams: Vec<StreamRecord>,
 }
 
@@ -169,7 +173,7 @@ impl Summary {
                     format_version == FORMAT_VERSION,
                     "format_version is {format_version}, expected {FORMAT_VERSION}"
                 );
-                self.close_streams();
+                self.advance_process();
             }
             Event::Requested { channel } => self.get_channel(channel, time).is_outbound = true,
             Event::Created { channel, .. } => {
@@ -217,11 +221,15 @@ impl Summary {
                 change: kind,
                 offsets,
             } => {
-                let create_record = || StreamRecord {
-                    name,
-                    is_client,
-                    application_port,
-                    changes: Vec::new(),
+                let restored =
+                    (kind == StreamChange::Restored).then(|| self.previous_streams.remove(&name));
+                let create_record = || {
+                    restored.flatten().unwrap_or(StreamRecord {
+                        name,
+                        is_client,
+                        application_port,
+                        changes: Vec::new(),
+                    })
                 };
                 self.open_streams
                     .entry(name)
@@ -253,10 +261,13 @@ impl Summary {
         channel
     }
 
+    /// Completes the records of `previous_streams`, which `open_streams` then become.
+    ///
     /// Orders the changes, which several workers append. A stream that was created again after its
     /// final change becomes a second record.
-    fn close_streams(&mut self) {
-        for (_, mut stream) in self.open_streams.drain() {
+    fn advance_process(&mut self) {
+        let streams = std::mem::take(&mut self.open_streams);
+        for (_, mut stream) in std::mem::replace(&mut self.previous_streams, streams) {
             stream.changes.sort_by_key(|change| change.time);
             let lifetimes = stream.changes.split_inclusive(Change::is_final);
             self.streams.extend(lifetimes.map(|changes| StreamRecord {

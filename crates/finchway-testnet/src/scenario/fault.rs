@@ -64,6 +64,8 @@ pub enum FaultKind {
     KillEmptyData,
     /// SIGTERM, then SIGKILL if the process is still draining, and a restart.
     Terminate,
+    /// `finchway upgrade`, which lasts until that command ends.
+    Upgrade,
     /// SIGSTOP, then SIGCONT.
     Pause,
     /// The node's router silently drops its packets in both directions.
@@ -79,7 +81,7 @@ pub enum FaultKind {
 impl Fault {
     pub(super) fn has_ended_process_at(&self, time: TimeSpan) -> bool {
         let elapsed = time.as_duration().checked_sub(self.at.as_duration());
-        self.kind.ends_process()
+        self.kind.ends_streams()
             && elapsed.is_some_and(|elapsed| {
                 self.duration
                     .is_none_or(|duration| elapsed < duration.as_duration())
@@ -88,8 +90,13 @@ impl Fault {
 }
 
 impl FaultKind {
-    /// Returns whether the process exits. Its peers then learn of the fault without a timeout.
+    /// Returns whether the process exits or is replaced. Its peers then learn of the fault without a timeout.
     pub fn ends_process(self) -> bool {
+        self.ends_streams() || self == Self::Upgrade
+    }
+
+    /// Returns whether the node loses the streams that end there.
+    pub fn ends_streams(self) -> bool {
         matches!(
             self,
             Self::Kill | Self::KillOldData | Self::KillEmptyData | Self::Terminate

@@ -1,5 +1,6 @@
 use std::{
     io,
+    os::fd::RawFd,
     path::PathBuf,
     sync::{
         Arc,
@@ -24,7 +25,8 @@ use tokio::sync::oneshot;
 
 use super::{CircuitAcceptor, Link, Stream};
 use crate::{
-    LocalStream,
+    LocalStream, Permit,
+    handover::{InheritedStreams, PausedWorkers, RestoredStream},
     host_memory::{check_queue_memory, compute_default_queue_memory},
     inbox::{Inboxes, Request},
     linux_socket::LinuxSocket,
@@ -196,6 +198,28 @@ impl DataPath {
         for token in inboxes.shared.list_open_streams() {
             inboxes.post_to_stream(token, StreamCommand::Close(ResetReason::UnknownToken));
         }
+    }
+
+    /// Pauses the workers, and calls `execute` with the descriptor of their state, while that, the
+    /// streams' sockets and the given ones would survive an `execve`. If this returns, they continue.
+    pub fn hand_over(
+        &self,
+        listeners: Vec<RawFd>,
+        monitor_connections: Vec<RawFd>,
+        execute: impl FnOnce(RawFd) -> io::Error,
+    ) -> io::Error {
+        let workers = PausedWorkers::pause(&self.0.inboxes);
+        let Err(error) = workers.hand_over(listeners, monitor_connections, execute);
+        error
+    }
+
+    /// Call before the first link. Returns the number of streams.
+    pub fn restore_streams(
+        &self,
+        streams: InheritedStreams,
+        create_permit: impl FnMut(RestoredStream) -> Permit,
+    ) -> usize {
+        PausedWorkers::restore_streams(&self.0.inboxes, streams, create_permit)
     }
 
     /// Resets all of a client's streams, and returns once their far ends have confirmed that. Until

@@ -227,11 +227,7 @@ impl PendingStream {
         pacing: Pacing,
         permit: Permit,
     ) -> io::Result<()> {
-        let socket = socket.into_std()?;
-        let socket = match self.inboxes.window_withdrawer.get() {
-            Some(withdrawer) => withdrawer.wrap_socket(socket),
-            None => Arc::new(LinuxSocket(socket)),
-        };
+        let socket = self.inboxes.wrap_destination(socket.into_std()?);
         self.connect_io(TcpStreamIo::wrap_socket(socket), pacing, permit);
         Ok(())
     }
@@ -254,10 +250,7 @@ impl PendingStream {
     }
 
     pub fn create_aborter(&self) -> StreamAborter {
-        StreamAborter {
-            inboxes: self.inboxes.clone(),
-            token: self.token,
-        }
+        StreamAborter::new(self.inboxes.clone(), self.token)
     }
 
     /// `reason` must satisfy [`ResetReason::is_open_failure`].
@@ -283,6 +276,10 @@ pub struct StreamAborter {
 }
 
 impl StreamAborter {
+    pub(crate) fn new(inboxes: Arc<Inboxes>, token: StreamToken) -> Self {
+        Self { inboxes, token }
+    }
+
     /// `reason` may be an open failure, which a stream that has connected reports as a reset.
     pub fn abort_stream(&self, reason: ResetReason) {
         self.inboxes

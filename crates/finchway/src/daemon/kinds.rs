@@ -1,11 +1,12 @@
 //! Adapts each crate's daemon type to [`Daemon`].
 
-use std::sync::Arc;
+use std::{io, os::fd::RawFd, sync::Arc};
 
 use anyhow::Result;
 use finchway_directory::{Authority, DirectoryHandle};
 use finchway_relay::{Endpoint, Relay};
 use finchway_storage::DataDirectory;
+use finchway_transport::handover::InheritedState;
 use prometheus_client::registry::Registry;
 
 use super::{Daemon, Settings};
@@ -43,6 +44,19 @@ macro_rules! forward_all_methods {
             Ok($daemon::reload(self, settings)?)
         }
 
+        async fn take_over(
+            settings: Settings<Self>,
+            data_directory: Arc<DataDirectory>,
+            registry: &mut Registry,
+            inherited: InheritedState,
+        ) -> Result<Self> {
+            Ok($daemon::take_over(settings, data_directory, registry, inherited).await?)
+        }
+
+        async fn hand_over(&self, execute: impl FnOnce(RawFd) -> io::Error + Send) -> io::Error {
+            $daemon::hand_over(self, execute).await
+        }
+
         async fn shut_down(&self) {
             $daemon::shut_down(self).await;
         }
@@ -52,6 +66,10 @@ macro_rules! forward_all_methods {
 impl Daemon for Relay {
     type Config = RelayConfig;
     forward_all_methods!(Relay);
+
+    fn save_state(&self) {
+        Relay::save_state(self);
+    }
 
     fn get_directory(&self) -> Option<DirectoryHandle> {
         Some(self.get_publisher().get_subscriber().get_handle())

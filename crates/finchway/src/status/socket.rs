@@ -37,6 +37,8 @@ pub enum Request {
     Streams,
     /// Returns whether the daemon is a client, whose later streams then take new paths.
     NewIdentity,
+    /// Replaces the daemon's program, by default with the file at its path, and returns the result.
+    Upgrade(Option<PathBuf>),
     /// Starts a session of [`ServeEvent`](crate::serve::ServeEvent) lines. The service ends with it.
     Serve(ServiceEntry),
     /// Returns the reason for which the client cannot use the key for that service, or `null`.
@@ -110,8 +112,7 @@ pub fn fetch_report(data_directory: &Path) -> Result<StatusReport> {
 }
 
 /// Fails unless `config_path` is the daemon's own file, since no other would be applied.
-pub fn request_reload(config_path: &Path) -> Result<()> {
-    let data_directory = &read_data_directory(config_path)?;
+pub fn check_config_file(data_directory: &Path, config_path: &Path) -> Result<()> {
     let daemon_file: Option<ConfigFileId> = fetch_response(data_directory, Request::ConfigFile)?;
     if let Some(file) = daemon_file
         && file.device_and_inode != ConfigFileId::read(config_path)?.device_and_inode
@@ -119,6 +120,12 @@ pub fn request_reload(config_path: &Path) -> Result<()> {
         let cause = format!("it reads {:?}, not {config_path:?}", file.path);
         return Err(ReloadRejection(cause).into());
     }
+    Ok(())
+}
+
+pub fn request_reload(config_path: &Path) -> Result<()> {
+    let data_directory = &read_data_directory(config_path)?;
+    check_config_file(data_directory, config_path)?;
     let rejection: Option<ReloadRejection> = fetch_response(data_directory, Request::Reload)?;
     rejection.map_or(Ok(()), |rejection| Err(rejection.into()))
 }

@@ -38,3 +38,4 @@ mod tcp_parity;
 mod testnet_peers;
 mod testnet_run;
 mod testnet_up;
+mod upgrades;

@@ -9,6 +9,7 @@ use std::{
 };
 
 use finchway_protocol::{message::StreamToken, stream::DEFAULT_RESUME_TIMEOUT};
+use serde::{Deserialize, Serialize};
 
 use super::MAX_CLOSED_TOKENS;
 
@@ -29,7 +30,38 @@ pub(super) struct ExpiredTokens {
     complete_since: Instant,
 }
 
+/// Every time is an age.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SavedExpiredTokens {
+    /// Each token's first and latest insertion, in order.
+    tokens: Vec<(StreamToken, Duration, Duration)>,
+    complete_duration: Duration,
+}
+
 impl ExpiredTokens {
+    pub fn save_state(&self, now: Instant) -> SavedExpiredTokens {
+        let Self {
+            tokens,
+            insertions,
+            complete_since,
+        } = self;
+        SavedExpiredTokens {
+            tokens: (insertions.iter())
+                .map(|&(inserted_at, token)| (token, now - inserted_at, now - tokens[&token]))
+                .collect(),
+            complete_duration: now - *complete_since,
+        }
+    }
+
+    pub fn restore_state(saved: SavedExpiredTokens, saved_at: Instant) -> Self {
+        let mut restored = Self::new(saved_at - saved.complete_duration);
+        for (token, first_age, latest_age) in saved.tokens {
+            restored.tokens.insert(token, saved_at - latest_age);
+            restored.insertions.push_back((saved_at - first_age, token));
+        }
+        restored
+    }
+
     pub fn new(now: Instant) -> Self {
         Self {
             tokens: HashMap::new(),

@@ -3,9 +3,13 @@
 //! Without them, a client that closes many connections would make the far end refuse every open
 //! that has been under way for some seconds.
 
-use std::{collections::VecDeque, time::Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use finchway_protocol::message::StreamToken;
+use serde::{Deserialize, Serialize};
 
 use super::TOKEN_LIFETIME;
 
@@ -24,7 +28,35 @@ struct Filter {
     bytes: Vec<u8>,
 }
 
+#[derive(Serialize, Deserialize)]
+pub(super) struct SavedFilter {
+    first_age: Duration,
+    last_age: Duration,
+    #[serde(with = "serde_bytes")]
+    bytes: Vec<u8>,
+}
+
 impl ForgottenTokens {
+    pub fn save_state(&self, now: Instant) -> Vec<SavedFilter> {
+        let save_filter = |filter: &Filter| SavedFilter {
+            first_age: now - filter.first_closed_at,
+            last_age: now - filter.last_closed_at,
+            bytes: filter.bytes.clone(),
+        };
+        self.filters.iter().map(save_filter).collect()
+    }
+
+    pub fn restore_state(saved: Vec<SavedFilter>, saved_at: Instant) -> Self {
+        let filters = saved.into_iter().map(|filter| Filter {
+            first_closed_at: saved_at - filter.first_age,
+            last_closed_at: saved_at - filter.last_age,
+            bytes: filter.bytes,
+        });
+        Self {
+            filters: filters.collect(),
+        }
+    }
+
     pub fn insert(&mut self, token: StreamToken, closed_at: Instant) {
         let is_full = |filter: &Filter| closed_at - filter.first_closed_at >= TOKEN_LIFETIME;
         if self.filters.back().is_none_or(is_full) {

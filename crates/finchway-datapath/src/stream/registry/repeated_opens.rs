@@ -22,15 +22,37 @@ enum Holder {
     Link(u64),
 }
 
+type Arrival = (Instant, StreamToken, ChannelName);
+
 #[derive(Default)]
 pub(crate) struct RepeatedOpens {
     tokens: HashSet<StreamToken>,
     /// In order of expiry.
-    arrivals: VecDeque<(Instant, StreamToken, ChannelName)>,
+    arrivals: VecDeque<Arrival>,
     token_counts: HashMap<Holder, usize>,
 }
 
 impl RepeatedOpens {
+    /// Ignores the limits, which `arrivals` have passed before.
+    pub fn from_arrivals(arrivals: impl Iterator<Item = Arrival>) -> Self {
+        let mut opens = Self::default();
+        arrivals.for_each(|arrival| opens.add_arrival(arrival));
+        opens
+    }
+
+    pub fn iter_arrivals(&self) -> impl Iterator<Item = Arrival> {
+        self.arrivals.iter().copied()
+    }
+
+    fn add_arrival(&mut self, arrival @ (_, token, channel): Arrival) {
+        if self.tokens.insert(token) {
+            self.arrivals.push_back(arrival);
+            for holder in list_holders(channel) {
+                *self.token_counts.entry(holder).or_default() += 1;
+            }
+        }
+    }
+
     pub fn contains(&self, token: StreamToken) -> bool {
         self.tokens.contains(&token)
     }
@@ -42,12 +64,8 @@ impl RepeatedOpens {
             holders.map(|holder| self.token_counts.get(&holder).copied().unwrap_or(0));
         if circuit_count < MAX_TOKENS_PER_CIRCUIT
             && link_count < MAX_CLOSED_TOKENS - self.tokens.len()
-            && self.tokens.insert(token)
         {
-            self.arrivals.push_back((now, token, channel));
-            for holder in holders {
-                *self.token_counts.entry(holder).or_default() += 1;
-            }
+            self.add_arrival((now, token, channel));
         }
     }
 

@@ -72,9 +72,9 @@ async fn only_a_listed_relay_opens_links_beyond_the_limit_of_its_address() {
         listed_identity: listed_key.get_identity(),
         links: Mutex::default(),
     });
-    let listeners = bind_listeners(&[(Ipv4Addr::LOCALHOST, 0).into()]).unwrap();
+    let listeners = bind_listeners(&[(Ipv4Addr::LOCALHOST, 0).into()], Vec::new()).unwrap();
     let address = listeners[0].local_addr().unwrap();
-    start_accepting(&relay, listeners, &own_key);
+    start_accepting(&relay, listeners, Vec::new(), &own_key);
     let open_link = async |key| -> io::Result<TlsStream> {
         let connector = Connector::new(key);
         let connect = connector.connect(address, own_key.get_identity(), Service::Link);

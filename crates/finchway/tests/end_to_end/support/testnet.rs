@@ -209,6 +209,11 @@ pub fn kill_node(node: &ManifestEntry) {
 /// Kills `far_end` once it has answered the preamble of a monitor connection whose initiator is still there.
 /// An earlier kill is a known issue. See `journal/bugs/n-kill-before-monitor-connection.md`.
 pub fn kill_monitored_node(far_end: &ManifestEntry) {
+    wait_for_monitor_connection(far_end);
+    kill_node(far_end);
+}
+
+pub fn wait_for_monitor_connection(far_end: &ManifestEntry) {
     let owner = format!("pid={},", far_end.pid);
     wait_until("the far end has a monitor connection", || {
         let mut command = super::create_command("ss");
@@ -230,5 +235,4 @@ pub fn kill_monitored_node(far_end: &ManifestEntry) {
                     .any(|peer| (peer[2], peer[3]) == (row[3], row[2]))
         })
     });
-    kill_node(far_end);
 }

@@ -1,0 +1,82 @@
+//! The format of the state: a sequence of CBOR values, of which the first is [`HANDOVER_VERSION`].
+
+use std::{
+    fs::File,
+    io::{self, BufReader, BufWriter, Seek},
+    os::fd::OwnedFd,
+};
+
+use rustix::fs::{MemfdFlags, memfd_create};
+use serde::{Serialize, de::DeserializeOwned};
+
+/// A program takes over only from one with its version. Fields and variants are saved by name, so
+/// a new field with a default needs no new version. Any change of a name or a meaning does.
+pub const HANDOVER_VERSION: u32 = 1;
+
+pub(super) struct StateWriter(BufWriter<File>);
+
+pub(super) struct StateReader(BufReader<File>);
+
+impl StateWriter {
+    pub fn create() -> io::Result<Self> {
+        let file = File::from(memfd_create("finchway-handover", MemfdFlags::CLOEXEC)?);
+        let mut writer = Self(BufWriter::new(file));
+        writer.write_record(&HANDOVER_VERSION)?;
+        Ok(writer)
+    }
+
+    pub fn write_record(&mut self, record: &impl Serialize) -> io::Result<()> {
+        ciborium::into_writer(record, &mut self.0).map_err(io::Error::other)
+    }
+
+    pub fn finish_file(self) -> io::Result<File> {
+        let mut file = self.0.into_inner()?;
+        file.rewind()?;
+        Ok(file)
+    }
+}
+
+impl StateReader {
+    pub fn open(file: OwnedFd) -> io::Result<Self> {
+        let mut reader = Self(BufReader::new(file.into()));
+        match reader.read_record()? {
+            HANDOVER_VERSION => Ok(reader),
+            version => Err(io::Error::other(format!(
+                "the state has version {version}, expected {HANDOVER_VERSION}"
+            ))),
+        }
+    }
+
+    pub fn read_record<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        ciborium::from_reader(&mut self.0).map_err(io::Error::other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use finchway_datapath::SavedStream;
+    use serde_json::Value;
+
+    use super::{super::Header, *};
+
+    /// Returns `value` after it has passed through a `T` and the file.
+    fn convert_value<T: Serialize + DeserializeOwned>(value: &Value) -> Value {
+        let mut writer = StateWriter::create().unwrap();
+        let record: T = serde_json::from_value(value.clone()).unwrap();
+        writer.write_record(&record).unwrap();
+        let mut reader = StateReader::open(writer.finish_file().unwrap().into()).unwrap();
+        serde_json::to_value(reader.read_record::<T>().unwrap()).unwrap()
+    }
+
+    /// If this fails, an upgrade from an earlier release would reset every stream.
+    #[test]
+    fn state_of_version_1_has_the_present_fields() {
+        let state: Value = serde_json::from_str(include_str!("version_1.json")).unwrap();
+        assert_eq!(state["version"], HANDOVER_VERSION);
+        assert_eq!(convert_value::<Header>(&state["header"]), state["header"]);
+        assert_eq!(
+            convert_value::<SavedStream>(&state["stream"]),
+            state["stream"]
+        );
+    }
+}
