@@ -144,6 +144,10 @@ impl Prober {
         self.sent_probe_count + 1
     }
 
+    pub fn is_in_use(&self) -> bool {
+        self.sent_probe_count > 0
+    }
+
     pub fn get_answered_probe_count(&self) -> u64 {
         self.answered_probe_count
     }

@@ -41,6 +41,9 @@ const NOTICE_PROBE_SPREAD: Duration = Duration::from_secs(1);
 /// the teardown's timeout, this tolerates a pause of 2 s just before one, and stays below 5 s.
 const PEER_PROBE_GAP: Duration = NOTICE_PROBE_INTERVAL.saturating_sub(Duration::from_millis(150));
 
+/// By this age of a handshake the client has the key, and can read a cell that it has not requested.
+const MIN_SPARE_AGE: Duration = Duration::from_secs(5);
+
 /// A slowdown of 300 ms justifies a route that is 100 ms longer after about a second.
 const MEAN_DELAY_TIME_CONSTANT: Duration = Duration::from_secs(2);
 
@@ -70,6 +73,9 @@ pub(crate) struct Monitor {
     pub is_complete: bool,
     /// A cell that followed the client's `Extend` would reach the next hop without its layer.
     pub is_extending: bool,
+    /// At a far end: the client has left the circuit unused, or has asked to extend it.
+    is_spare: bool,
+    has_extend_request: bool,
     is_client: bool,
     slowdown: SlowdownDetector,
     /// The seconds by which round trips exceed their minimum, and that time in the latest sample.
@@ -112,6 +118,8 @@ impl Monitor {
             prober: Prober::new(now),
             is_complete: false,
             is_extending: false,
+            is_spare: false,
+            has_extend_request: false,
             is_client,
             slowdown: SlowdownDetector::new(now),
             mean_delay: MovingAverage::new(0.0, MEAN_DELAY_TIME_CONSTANT, now),
@@ -221,18 +229,36 @@ impl Monitor {
             .saturating_sub(self.confirmed_data_bytes)
     }
 
-    pub fn handle_stall_notice(&mut self, now: Instant) {
-        if !self.is_suspect {
-            self.notice_at = now;
+    /// Lets a far end probe an unused circuit of `age` too. After a relay's pause, that probe reaches
+    /// the client through one queue of probes, and a receipt only through two.
+    pub fn record_far_end_age(&mut self, age: Duration) {
+        self.is_spare |=
+            age >= MIN_SPARE_AGE && !self.has_extend_request && !self.prober.is_in_use();
+    }
+
+    /// A client answers no probe until the extension has ended.
+    pub fn record_extend_request(&mut self) {
+        self.has_extend_request = true;
+        if mem::take(&mut self.is_spare) {
+            (self.is_suspect, self.remaining_notice_probes) = (false, 0);
         }
-        let is_new_series = !self.has_notice_probes();
-        // The time since the previous series, or the handshake, differs between circuits.
-        let lead_ms =
-            (now - self.next_notice_probe_at).as_micros() % NOTICE_PROBE_SPREAD.as_millis();
-        self.remaining_notice_probes = 2 * PROBES_PER_NOTICE;
-        self.request_notice_probe(now);
-        if is_new_series {
-            self.next_notice_probe_at -= Duration::from_millis(lead_ms as u64);
+    }
+
+    pub fn handle_stall_notice(&mut self, now: Instant) {
+        // A circuit that is still being built could gain a hop before the receipt.
+        if !self.is_extending && (self.is_complete || self.is_spare || self.prober.is_in_use()) {
+            if !self.is_suspect {
+                self.notice_at = now;
+            }
+            let is_new_series = !self.has_notice_probes();
+            // The time since the previous series, or the handshake, differs between circuits.
+            let lead_ms =
+                (now - self.next_notice_probe_at).as_micros() % NOTICE_PROBE_SPREAD.as_millis();
+            self.remaining_notice_probes = 2 * PROBES_PER_NOTICE;
+            self.request_notice_probe(now);
+            if is_new_series {
+                self.next_notice_probe_at -= Duration::from_millis(lead_ms as u64);
+            }
         }
     }
 
@@ -464,6 +490,7 @@ mod tests {
     fn delayed_handshake_neither_defers_a_teardown_nor_reports_an_unmeasured_minimum() {
         let now = Instant::now();
         let mut monitor = Monitor::new(true, now);
+        monitor.is_complete = true;
         monitor.prober.assume_round_trip(Duration::from_secs(2));
         monitor.handle_stall_notice(now);
         monitor.prober.expect_bulk(now);
@@ -503,6 +530,7 @@ mod tests {
     fn no_probe_follows_an_extend() {
         let now = Instant::now();
         let mut monitor = Monitor::new(true, now);
+        monitor.is_complete = true;
         monitor.handle_stall_notice(now);
         assert!(monitor.has_messages());
         monitor.is_extending = true;
@@ -598,6 +626,21 @@ mod tests {
     }
 
     #[test]
+    fn far_end_probes_a_spare_circuit_until_its_extension() {
+        let now = Instant::now();
+        let mut monitor = Monitor::new(false, now);
+        for (age, expects_probe) in [(MIN_SPARE_AGE / 2, false), (MIN_SPARE_AGE, true)] {
+            monitor.record_far_end_age(age);
+            monitor.handle_stall_notice(now);
+            assert_eq!(monitor.has_messages(), expects_probe);
+        }
+        send_probe(&mut monitor, now);
+        assert!(monitor.get_teardown_time().is_some());
+        monitor.record_extend_request();
+        assert_eq!(monitor.get_teardown_time(), None);
+    }
+
+    #[test]
     fn wait_behind_own_bulk_before_a_notice_does_not_shorten_the_tolerated_pause() {
         let sent_at = Instant::now();
         let mut monitor = Monitor::new(false, sent_at);
@@ -618,6 +661,7 @@ mod tests {
     fn pause_between_the_receivers_probes_tears_no_slow_transfer_down() {
         let notice_at = Instant::now();
         let mut monitor = Monitor::new(true, notice_at);
+        monitor.is_complete = true;
         let mut payload = [0; 64];
         let mut writer = PayloadWriter::new(&mut payload);
         assert!(writer.append_message(&Message::Stream(StreamId(0), StreamMessage::Data(&[0]))));

@@ -35,9 +35,6 @@ pub const MAX_STREAMS_PER_CIRCUIT: usize = 256;
 /// A teardown overtakes queued cells, so a circuit without a handle waits this long after its last.
 const LINGER_DURATION: Duration = Duration::from_secs(3);
 
-/// Promise P2.
-const MAX_TEARDOWN_DELAY: Duration = Duration::from_secs(5);
-
 /// Three relays may queue a low-rate cell for this long (promise P3).
 const MAX_MESSAGE_DELAY: Duration = Duration::from_millis(150);
 /// The kernel corrects a clock's rate by up to 500 ppm.
@@ -115,8 +112,6 @@ pub(crate) struct Multiplexer {
     pub last_used_at: Instant,
     /// Unlike `last_used_at`, this ignores cells with only probes and receipts.
     last_stream_cell_at: Instant,
-    /// When a stream last left the circuit.
-    pub detached_at: Option<Instant>,
     /// How long the circuit was blocked before its latest grant, if it has had one.
     pub last_credit_wait: Option<Duration>,
     pub token_scope: TokenScope,
@@ -146,7 +141,6 @@ impl Multiplexer {
             early_cells: is_client.then(Vec::new),
             last_used_at: now,
             last_stream_cell_at: now,
-            detached_at: None,
             last_credit_wait: None,
             token_scope: TokenScope::default(),
             far_end_keys: None,
@@ -170,11 +164,6 @@ impl Multiplexer {
 
     pub fn has_streams(&self) -> bool {
         !self.streams.is_empty() || !self.arriving_streams.is_empty()
-    }
-
-    /// Returns whether the circuit has streams, or had any when a fault that is still being detected began.
-    pub fn has_recent_streams(&self, now: Instant) -> bool {
-        self.has_streams() || (self.detached_at).is_some_and(|time| now - time < MAX_TEARDOWN_DELAY)
     }
 
     pub fn is_client(&self) -> bool {

@@ -287,16 +287,14 @@ fn both_ends_tear_down_within_five_seconds_of_a_chain_of_pauses() {
     }
 }
 
-/// A known issue. See `journal/idle-circuits.md`.
 #[test]
-#[should_panic(expected = "P2")]
 fn far_end_tears_a_standby_down_within_five_seconds_of_a_chain_of_pauses() {
     let mut case = open_idle_stream(ENDPOINT, 2, (200, 200));
     for node in [MIDDLE, EXIT] {
         case.network.nodes[node].is_paused = true;
         run_in_steps(&mut case, SECOND * 5 / 2);
     }
-    assert_eq!(count_channels(&case, ENDPOINT), 0, "P2");
+    assert_eq!(count_channels(&case, ENDPOINT), 0);
 }
 
 #[test]

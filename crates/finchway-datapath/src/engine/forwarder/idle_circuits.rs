@@ -60,7 +60,8 @@ impl Forwarder {
     fn send_due_idle(&mut self, key: ChannelKey, links: &mut Links, context: &mut Context) {
         let channel = &mut self.channels[key];
         let is_unused = match &channel.role {
-            Role::End(multiplexer) => !multiplexer.has_streams(),
+            // No end declares a circuit idle, since a chain of faults would then delay its teardown.
+            Role::End(_) => false,
             Role::Forwarding(_) => channel.idleness.is_declared,
             Role::Requested(_) | Role::Closed => false,
         };

@@ -11,7 +11,7 @@ use crate::{
 };
 
 impl Forwarder {
-    /// Tells the ends of the link's forwarded circuits that its heartbeat is overdue. A circuit that
+    /// Tells both ends of the link's forwarded circuits that its heartbeat is overdue. A circuit that
     /// ends here has the link's own timeout, and so has an idle one, whose probes would only add to
     /// any congestion that has delayed the heartbeat.
     pub fn report_overdue_link(&mut self, link: LinkKey, links: &mut Links, context: &mut Context) {

@@ -121,7 +121,6 @@ impl Sessions {
                 multiplexer.input_filter.record_departure(credit);
             }
             multiplexer.streams.remove(&attachment.id);
-            multiplexer.detached_at = Some(context.now);
             multiplexer.send_queue.remove_stream(key);
         }
         Some(attachment)

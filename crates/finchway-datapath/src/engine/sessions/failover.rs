@@ -365,17 +365,20 @@ impl Sessions {
         forwarder.get(key)?.onion.get_token()
     }
 
-    /// A circuit that ends here is torn down after a notice, unless a probe is answered. One without
-    /// streams is left to its links' timeouts, since its probes would keep it from becoming idle.
+    /// A circuit that ends here is torn down after a notice, unless a probe is answered.
     pub fn handle_stall_notice(
         &mut self,
         key: ChannelKey,
         forwarder: &mut Forwarder,
         context: &mut Context,
     ) {
-        if let Some(multiplexer) = forwarder.get_multiplexer(key)
-            && multiplexer.has_recent_streams(context.now)
-        {
+        let channel = &forwarder[key];
+        let may_carry_streams = channel.allows_streams() && channel.onion.get_token().is_some();
+        if let Some(multiplexer) = forwarder.get_multiplexer(key) {
+            if may_carry_streams && !multiplexer.is_client() {
+                let age = multiplexer.compute_age(context.now);
+                multiplexer.monitor.record_far_end_age(age);
+            }
             multiplexer.monitor.handle_stall_notice(context.now);
             self.update_monitor(key, forwarder, context);
         }

@@ -4,7 +4,7 @@ use finchway_protocol::{
     ProtocolError,
     cell::{Cell, CellSize},
     frame::Demand,
-    message::{CellContent, MIN_FREE_LENGTH, Message, StreamId, StreamMessage},
+    message::{CellContent, ControlMessage, MIN_FREE_LENGTH, Message, StreamId, StreamMessage},
     onion::CircuitToken,
     reason::ResetReason,
 };
@@ -160,6 +160,8 @@ impl Sessions {
             Message::Control(message) => {
                 if is_client {
                     multiplexer.check_answer(&message, now + context.suspended_duration)?;
+                } else if let ControlMessage::Extend { .. } = message {
+                    multiplexer.monitor.record_extend_request();
                 }
                 context.report_circuit(key, CircuitUpdate::Message(message));
             }
