@@ -4,7 +4,7 @@ An unused client sent 19 packets a second, 3 to 4 GB a month, mostly the heartbe
 
 | Option | Verdict |
 |---|---|
-| Slower heartbeats on links with only spares | Not enough alone. A teardown within 5 s needs one in 2 s on each of two links, and an ACK for each of the guard's: 2 packets a second |
+| Slower heartbeats on links with only spares | Not enough. Even after a [single fault](idle-circuits.md), a teardown within 5 s needs one in 2 s on each of two links, and an ACK for each of the guard's: 2 packets a second |
 | Close the circuits only | Not enough by calculation: a directory download every 30 s alone is a third of a packet a second, and a guard that is down would still be probed |
 | **Close the circuits, stop reconnecting, and download less often** | Below. A relay with an exhausted quota already pauses its downloads in this way |
 | Also stop downloading | Not built. The lists would expire, and the client would not learn of a successor |

@@ -55,7 +55,7 @@ Virtual time on Linux 6.12. The figure is the time from the end of the fault unt
 
 A second seed took 12.2 s. The other cases, one run each: four times the size 13.7 s, 20% of loss 8.6 s, 1 s of delay 10.7 s, and a line of 3 Mbit/s 4.9 s (never without the backoff). The commit "Try dampers for repairs, and returns to a transfer's route" has the later variants.
 
-**The collapse without a fault** remained until [idle circuits](idle-circuits.md). In a trace, eight exchanges began within 0.2 s and queued for 80 ms. About every exchange then moved once, which filled the FIFO within a second, and the first losses started the notices.
+**The collapse without a fault** remained until [notices went to only one end](idle-circuits.md#results). In a trace, eight exchanges began within 0.2 s and queued for 80 ms. About every exchange then moved once, which filled the FIFO within a second, and the first losses started the notices.
 These are each client's *first* moves, so no backoff can see them coming. With the backoff it happened in two of six seeds within 36 s, and in one of three with an earlier variant. Those runs ended before a full recovery; in the two that lasted longer, the drops and the median were falling. Preventing it takes cheaper probes after a notice, or fewer heartbeats.
 
 ## The second backoff: evidence of congestion
@@ -66,7 +66,7 @@ The client had no standby, and took the first stall of a new circuit for congest
 A full FIFO is visible in a guard's handshake, which costs little and has a stable minimum. So the timeouts still start the backoff, but **only a late answer of a guard makes it long**.
 Standbys and spares are built one at a time, and one whose guard answers late is given up at its first hop.
 
-`shared-line` with slow heartbeats, until chat's p99 stays within 50 ms of its idle value. Runs ended 25 s after the fault.
+`shared-line` with [idle circuits](idle-circuits.md), which were removed later, until chat's p99 stays within 50 ms of its idle value. Runs ended 25 s after the fault.
 
 | Variant | Recovery, s |
 |---|---|
@@ -76,6 +76,8 @@ Standbys and spares are built one at a time, and one whose guard answers late is
 | Trials every 2 s until an answer is late, then every 16 s; streams wait for 5 s after a late answer | 20.7, 22.5, and never in two runs |
 | That with fewer probes | 19.1, 16.9, never |
 | **That, and streams wait for 12 s** | 13.1, 11.3, 17.3; [fewer notices](idle-circuits.md#results) then saved 2 s more |
+
+Without idle circuits, the last variant took 12.3, 12.4 and 20.7 s.
 
 - I had expected idle circuits to make any long delay unnecessary. But the builds alone are too much: by calculation, 216 circuits and 72 links take 1 MB, or 7 s of the line's free capacity.
 - Even failed trials are not free. Each costs about 1 kB, and the first through a guard also a TLS handshake.
@@ -129,4 +131,4 @@ A third circuit has a cost. When all 72 streams of `shared-line` closed in the s
 | Stall, move, return to the first route | Only with a full budget of moves; every 2 s, then every tenth of the time since the first stall |
 | Late handshake, racing build | Six for each group; the timeout follows the handshakes' durations |
 | Refusal, retry | One probe for each relay and 0.3 s; for spares and standbys, about one a second. Refusals start no backoff |
-| Lost heartbeat, notice, probes, more loss | One notice in 3 s for each circuit with streams, to one end unless it carries bulk |
+| Lost heartbeat, notice, probes, more loss | One notice in 3 s for each circuit, to one end unless it carries bulk. **That is not below the line's capacity**, so it ends only with the teardowns |

@@ -17,7 +17,7 @@ The receiver chose that count at the notice, before the first bulk cell. It now 
 **`fault-idle-streams`** had eight false teardowns in each of the three runs that we examined, two for each client. A trace showed that they were its unused spares, and no circuit with streams.
 After the pause, the middle holds 0.7 s of probes. The exit's own probe reaches the client through one such queue, but an exit did not probe a circuit that it had never used, and a receipt needs two.
 It now does from 5 s after the handshake, until an `Extend` arrives. Any earlier, the client may lack the key, and would take the cell for a violation. So a younger spare can still be lost, which costs no stream anything.
-Seeds 72001 to 72010 had no false teardown on either kernel. That fix is gone again: a circuit without streams is now [not probed at all](../idle-circuits.md), so it has no probe that could time out. The test is that scenario.
+Seeds 72001 to 72010 had no false teardown on either kernel. The tests are that scenario and `far_end_probes_a_spare_circuit_until_its_extension`.
 
 ## Open: a relay that falls to 1% of its rate
 
