@@ -48,12 +48,12 @@ In a network of four middles, both upload hops were also gateways of the same se
 | Defect | Code | Test |
 |---|---|---|
 | A repeated `Open` reaches another host | Streams are pinned to the instance key | `streams_stay_with_their_instance_and_are_reset_once_only_another_one_runs` |
-| A stream resumes under another name | `TokenScope`, for streams and standbys | `a_stream_cannot_resume_in_another_scope_of_the_same_process`; none for the standbys' table |
-| A host falls back to authorities and reserve guards | Both wait | `host_of_a_service_whose_guard_is_down_avoids_the_authorities_until_its_lists_expire`; none for the hour before reserve guards |
-| An authority chooses a name's stores | Commitments and pairs (not read), and one store at a time | `authority_that_has_seen_the_other_seeds_cannot_change_its_own` and others; none for the order of the fetches |
-| Uploads pass through gateways | Separate upload hops | None for their separation |
+| A stream resumes under another name | `TokenScope`, for streams and standbys | `a_stream_cannot_resume_in_another_scope_of_the_same_process`, `a_move_request_takes_only_a_standby_of_the_same_scope` |
+| A host falls back to authorities and reserve guards | Both wait | `host_of_a_service_whose_guard_is_down_avoids_the_authorities_until_its_lists_expire`, `host_uses_no_reserve_guard_while_it_publishes_a_service` |
+| An authority chooses a name's stores | Commitments and pairs (not read), and one store at a time | `authority_that_has_seen_the_other_seeds_cannot_change_its_own` and others, `every_pair_can_come_first_and_precedes_the_second_store_of_any_other` |
+| Uploads pass through gateways | Separate upload hops | `no_upload_hop_of_a_service_is_one_of_its_gateways` |
 | Joined circuits fill the guard | A limit for each guard | `many_joins_stay_within_the_limit_and_disturb_no_stream_or_other_service` |
-| A service steers other paths, or finds a guard by avoided relays | Failures stay in the session. Avoided gateways revealed the guard until this review | The two above; none for the pool's independence |
+| A service steers other paths, or finds a guard by avoided relays | Failures stay in the session. Avoided gateways revealed the guard until this review | The two above, and `failures_at_the_gateways_of_a_service_do_not_change_the_middles_of_other_streams` |
 | The revision links days; a join is replayed | A daily counter, fetches in streams, and a memory of joins | `descriptors_share_no_bytes_that_would_link_days_or_reveal_contents`, `a_join_takes_one_open_listener_of_its_handle_and_cannot_be_repeated` |
 | New values close an old relay's link | A negotiated extension | `a_link_outlasts_an_unknown_extension_purpose_and_handshake_type`, `only_a_willing_middle_with_the_extension_serves_hidden_services` |
 | Requests overflow a cell | Descriptors are streams; a join has 128 bytes | `a_join_and_a_directory_request_agree_on_keys_and_have_equal_lengths` |
@@ -62,7 +62,9 @@ In a network of four middles, both upload hops were also gateways of the same se
 | The input filter rejects `Gateways` | An allowance | `a_client_takes_four_lists_of_gateways_and_closes_the_circuit_at_the_fifth` |
 | A full store | Two halves | `a_flood_evicts_no_earlier_service_and_excludes_no_later_one` |
 
-Tests were matched to defects by their names.
+Tests were matched to defects by their names. The five that a second reviewer added were each seen to fail with their rule removed: unscoped standby tokens, no delay
+before reserve guards, a fixed first pair of stores, upload hops that ignore the gateways, and failed gateways excluded from the pool. No test shows that only one store is asked at a time,
+or that the delay before reserve guards lasts a whole hour.
 
 ## Use
 

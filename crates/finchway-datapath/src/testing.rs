@@ -34,6 +34,8 @@ mod teardown_tests;
 mod tests;
 pub(crate) mod tls;
 #[cfg(test)]
+mod token_scope_tests;
+#[cfg(test)]
 mod traffic_tests;
 #[cfg(test)]
 mod unconfirmed_open_tests;

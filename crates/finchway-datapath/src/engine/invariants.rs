@@ -81,6 +81,16 @@ impl Engine {
         self.forwarder.collect_key_slice(0, 1)
     }
 
+    /// Gives each circuit that ends at this engine the next scope of `get_scope`.
+    #[cfg(test)]
+    pub(crate) fn set_token_scopes(&mut self, mut get_scope: impl FnMut() -> crate::TokenScope) {
+        for key in self.list_channels() {
+            if let Some(multiplexer) = self.forwarder.get_multiplexer(key) {
+                multiplexer.token_scope = get_scope();
+            }
+        }
+    }
+
     /// Returns the numbers of channels, streams and streams with waiting actions.
     pub(crate) fn count_entries(&self) -> [usize; 3] {
         [

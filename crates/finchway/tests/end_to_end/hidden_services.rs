@@ -1,5 +1,8 @@
 //! Hidden services and their clients within the test's own process, against real relays.
 
+mod anonymity;
+mod limits;
+
 use std::{
     io::{Read, Write},
     net::SocketAddr,
@@ -11,8 +14,8 @@ use std::{
 };
 
 use finchway_client::{
-    ClientCore, ClientEvent, DataStream, IsolationToken, NameAccess, Service, ServiceOptions,
-    StreamError, StreamFailure, StreamOptions,
+    ClientCore, ClientEvent, ClientSettings, DataStream, IsolationToken, NameAccess, Service,
+    ServiceOptions, StreamError, StreamFailure, StreamOptions,
 };
 use finchway_directory::hidden::{ServiceKey, ServiceName};
 use finchway_protocol::handshake::{OnionKey, OnionPublicKey};
@@ -36,12 +39,18 @@ struct Node {
 
 impl Node {
     fn start(testnet: &Testnet, name: &str) -> Self {
+        Self::start_with(testnet, name, |_| {})
+    }
+
+    fn start_with(testnet: &Testnet, name: &str, edit: impl FnOnce(&mut ClientSettings)) -> Self {
+        let mut settings = create_client_settings(testnet);
+        edit(&mut settings);
         let data_directory = DataDirectory::open(testnet.directory.path().join(name)).unwrap();
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).enable_all().build().unwrap();
         let client = {
             let _context = runtime.enter();
-            ClientCore::start(&create_client_settings(testnet), Arc::new(data_directory))
+            ClientCore::start(&settings, Arc::new(data_directory))
         };
         let node = Self {
             runtime: Some(runtime),
@@ -112,10 +121,11 @@ impl Node {
         })
     }
 
-    /// Ends the node without a shutdown, and releases its data directory.
-    fn kill(mut self, service: Service) {
+    /// Ends the node without a shutdown. Its services and streams are in `handles`, without which it
+    /// would keep its data directory and its links.
+    fn kill(mut self, handles: impl Sized) {
         drop(self.runtime.take());
-        drop((self, service));
+        drop((self, handles));
     }
 }
 

@@ -101,3 +101,27 @@ fn order_stores(mut pairs: Vec<Vec<Identity>>) -> Vec<Identity> {
     }
     stores
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    /// An authority can choose the stores of only those pairs whose seeds it has seen. It must not
+    /// get every first request by that, nor a second one before each other pair has had its first.
+    #[test]
+    fn every_pair_can_come_first_and_precedes_the_second_store_of_any_other() {
+        let pairs = [[1, 4], [2, 5], [3, 1]].map(|pair| pair.map(|byte| Identity([byte; 32])));
+        let mut first_stores = HashSet::new();
+        for _ in 0..200 {
+            let stores = order_stores(pairs.map(Vec::from).into());
+            let mut bytes = Vec::from_iter(stores.iter().map(|store| store.0[0]));
+            first_stores.insert(bytes[0]);
+            bytes[..3].sort();
+            bytes[3..].sort();
+            assert_eq!(bytes, [1, 2, 3, 4, 5]);
+        }
+        assert_eq!(first_stores, HashSet::from([1, 2, 3]));
+    }
+}
