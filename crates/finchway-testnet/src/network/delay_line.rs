@@ -31,7 +31,7 @@ use super::impairment::LinkImpairments;
 use super::tunnel::{DELIVERY_THREAD_COUNT, Tunnel};
 use crate::records::DelayLineRecords;
 use crate::scenario::{Change, Scenario};
-use crate::threads::compute_thread_count;
+use crate::threads::compute_delay_line_thread_count;
 
 /// The longest sleep while frames are queued, which is also the shortest accurate delay.
 const MAX_SLEEP: Duration = Duration::from_micros(400);
@@ -92,10 +92,11 @@ impl DelayLine {
     /// Attaches to all interfaces of the calling thread's network namespace.
     pub fn start(scenario: &Scenario, seed: u64, routes: Routes) -> Result<Self> {
         let (links, routes) = (LinkImpairments::new(scenario, seed), Arc::new(routes));
+        let flow_counts = scenario.workloads.iter().map(|workload| workload.count);
         let thread_count = match routes.tunnel {
             // A second reader of the tunnel would reorder frames.
             Some(_) => 1,
-            None => compute_thread_count(routes.interfaces.len()),
+            None => compute_delay_line_thread_count(routes.interfaces.len(), flow_counts.sum()),
         };
         let mut shards = Vec::new();
         for index in 0..thread_count as u64 {
