@@ -41,6 +41,12 @@ No stream failed, and no byte was wrong. With a dozen relays, a gateway is often
 - **The number of sessions has no limit.** Each valid name takes 10 kB for ten minutes, whether or not it is published: 1,217 names in 25 s raised a client's anonymous memory from 4.7 to 16.8 MB. A web page can request such names.
   Ending a session without a descriptor at once is no repair. Its path's record of third hops would end with it, and the page could then draw new ones at will.
 
+**Repairs.** A circuit to a public service now opens only as many streams as stay free, the rule by which relays share their pools. The test's client gets half, and a visitor is served beside it and after it.
+That stops a greedy program, not an attacker, who needs about ten circuits instead of one; the threat model says so. Resetting streams of the largest circuit would cost the attacker more, but would let a flood break honest sessions.
+A refusal also ends streams that have been detached for a minute, so the exclusion outlasts a flood by that long, not by 15 minutes.
+
+At most 128 sessions are without streams, and the oldest ends. The objection above does not hold for that order: the page's newer sessions keep its path alive.
+
 In a network of four middles, both upload hops were also gateways of the same service. The code prefers other relays, and falls back only when there is none.
 
 ## The defects of the review on paper

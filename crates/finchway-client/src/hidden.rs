@@ -11,6 +11,7 @@ mod builder;
 mod choices;
 mod client_routes;
 mod descriptor_stream;
+mod idle_sessions;
 mod service;
 mod session;
 
@@ -36,6 +37,7 @@ pub use self::service::{
 use self::{
     choices::ChoiceStore,
     client_routes::{ClientPath, Spares},
+    idle_sessions::IdleSessions,
     service::ServiceState,
     session::Session,
 };
@@ -72,6 +74,7 @@ pub struct HiddenNode {
     spares: Spares,
     paths: Mutex<HashMap<IsolationKey, Weak<ClientPath>>>,
     sessions: Mutex<HashMap<SessionKey, MessageSender>>,
+    idle_sessions: IdleSessions,
     client_keys: Mutex<HashMap<ServiceName, ClientKey>>,
     services: Mutex<Vec<Arc<ServiceState>>>,
 }
@@ -93,6 +96,7 @@ impl HiddenNode {
             spares: Spares::default(),
             paths: Mutex::default(),
             sessions: Mutex::default(),
+            idle_sessions: IdleSessions::default(),
             client_keys: Mutex::default(),
             services: Mutex::default(),
         }))

@@ -23,6 +23,7 @@ use finchway_protocol::{
     reason::ResetReason,
 };
 use finchway_transport::{MAX_STREAMS_PER_CIRCUIT, StreamEvent};
+use futures_util::future::OptionFuture;
 use tokio::{
     sync::mpsc::{self, UnboundedReceiver, UnboundedSender},
     time::{Instant, sleep_until},
@@ -167,13 +168,16 @@ impl Session {
         mut updates: UnboundedReceiver<Update>,
     ) {
         let (mut batch, mut next_time) = (Vec::new(), Instant::now());
+        let mut eviction = None;
         loop {
+            let mut is_evicted = false;
             tokio::select! {
                 biased;
                 Some(update) = updates.recv() => self.handle_update(update),
                 _ = messages.recv_many(&mut batch, MAX_BATCH_SIZE) => {
                     batch.drain(..).for_each(|message| self.handle_message(message));
                 }
+                Some(_) = OptionFuture::from(eviction.as_mut()) => (is_evicted, eviction) = (true, None),
                 () = sleep_until(next_time) => {}
             }
             let now = Instant::now();
@@ -185,7 +189,11 @@ impl Session {
             self.update_lanes(&mut clock);
             self.attach_streams();
             self.update_fetch(&mut clock);
-            if self.streams.is_empty() && clock.has_reached(self.last_stream_time + IDLE_TIMEOUT) {
+            if !self.streams.is_empty() {
+                eviction = None;
+            } else if !is_evicted && !clock.has_reached(self.last_stream_time + IDLE_TIMEOUT) {
+                eviction.get_or_insert_with(|| self.node.idle_sessions.add_session());
+            } else {
                 // A stream is registered under this lock.
                 let mut sessions = self.node.sessions.lock();
                 if messages.is_empty() {

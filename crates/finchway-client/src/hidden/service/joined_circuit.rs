@@ -13,7 +13,7 @@ use finchway_protocol::{
 use finchway_transport::{Circuit, CircuitEvent};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{RESET_DELIVERY_DELAY, ServiceState};
+use super::{RESET_DELIVERY_DELAY, ServiceState, streams::CircuitShare};
 use crate::hidden::HiddenNode;
 
 /// For the client's first message, and for the streams of one that is not authorized.
@@ -64,8 +64,9 @@ impl JoinedCircuit {
     }
 
     async fn answer_streams(&self, client: Option<OnionPublicKey>) {
+        let share = CircuitShare::default();
         while let Ok(CircuitEvent::StreamRequested(stream)) = self.circuit.receive_event().await {
-            self.state.open_stream(&self.node, stream, client);
+            self.state.open_stream(&self.node, stream, client, &share);
         }
     }
 

@@ -32,7 +32,11 @@ type OwnedStream = (Option<OnionPublicKey>, StreamAborter);
 struct Registration {
     registry: StreamRegistry,
     index: usize,
+    _circuit: CircuitShare,
 }
+
+/// Each stream that a circuit has opened holds a clone, also after a move.
+pub(super) type CircuitShare = Arc<()>;
 
 impl StreamRegistry {
     pub fn count_streams(&self) -> usize {
@@ -65,6 +69,7 @@ impl ServiceState {
         node: &HiddenNode,
         stream: PendingStream,
         client: Option<OnionPublicKey>,
+        circuit: &CircuitShare,
     ) {
         // Registered before the checks, so that a concurrent revocation cannot miss the stream.
         let index = self
@@ -73,7 +78,11 @@ impl ServiceState {
             .lock()
             .insert((client, stream.create_aborter()));
         let registry = self.streams.clone();
-        let registration = Registration { registry, index };
+        let registration = Registration {
+            registry,
+            index,
+            _circuit: circuit.clone(),
+        };
         if self.stop.is_cancelled() {
             return stream.reject(ResetReason::ConnectionRefused);
         }
@@ -88,7 +97,11 @@ impl ServiceState {
         let load = data_path.get_load();
         let memory_share = load.max_queue_memory / node.services.lock().len().max(1) as u64;
         let limit = MAX_STREAM_COUNT.min((memory_share / MEMORY_PER_STREAM) as usize + 1);
-        if self.streams.count_streams() > limit || load.lacks_stream_memory {
+        // A circuit to a public service gets only as many streams as stay free for others.
+        let earlier_count = Arc::strong_count(circuit) - 2;
+        let reserved_count =
+            usize::from(self.authorized_clients.borrow().is_none()) * earlier_count;
+        if self.streams.count_streams() + reserved_count > limit || load.lacks_stream_memory {
             data_path.close_expendable_streams();
             return stream.reject(ResetReason::Overloaded);
         }

@@ -2,14 +2,10 @@
 
 use super::*;
 
-/// Known issue: remove `should_panic` and the row in `docs/known-issues.md` once this no longer panics.
 #[test]
-#[should_panic(expected = "the streams of a client that has left exclude other clients")]
-fn service_admits_others_soon_after_the_client_that_filled_it_has_left() {
+fn service_admits_others_beside_a_client_that_opens_all_it_can_and_after_it_has_left() {
     /// A service admits one stream per 256 KiB of this.
     const MAX_QUEUE_MEMORY: u64 = 16 << 20;
-    /// P2's bound for the teardown of the client's circuits, and one more second.
-    const ADMISSION_TIMEOUT: Duration = Duration::from_secs(6);
 
     let testnet = Testnet::start(&["--relays=12"]);
     let host = Node::start_with(&testnet, "host", |settings| {
@@ -30,23 +26,14 @@ fn service_admits_others_soon_after_the_client_that_filled_it_has_left() {
         }
         streams.push(stream);
     }
-    assert_eq!(visitor.connect(name).err(), Some(StreamError::ServiceFull));
+    assert!(streams.len() >= 32, "{} streams", streams.len());
+    visitor.assert_echoes(&mut visitor.connect(name).unwrap(), b"beside");
 
     kill_node(proxy);
-    let deadline = Instant::now() + ADMISSION_TIMEOUT;
-    while let Err(error) = visitor.connect(name) {
-        assert_eq!(error, StreamError::ServiceFull);
-        assert!(
-            Instant::now() < deadline,
-            "the streams of a client that has left exclude other clients"
-        );
-        std::thread::sleep(Duration::from_millis(200));
-    }
+    visitor.assert_echoes(&mut visitor.connect(name).unwrap(), b"after");
 }
 
-/// Known issue: remove `should_panic` and the row in `docs/known-issues.md` once this no longer panics.
 #[test]
-#[should_panic(expected = "the client keeps a session for every hostname")]
 fn abandoned_requests_for_many_hostnames_leave_a_bounded_number_of_sessions() {
     const HOSTNAME_COUNT: usize = 1200;
     const MAX_SESSION_COUNT: usize = 1000;
@@ -64,9 +51,7 @@ fn abandoned_requests_for_many_hostnames_leave_a_bounded_number_of_sessions() {
             assert!(!matches!(timeout(Duration::ZERO, request).await, Ok(Ok(_))));
         }
     });
-    wait_until_within(
-        Duration::from_secs(2),
-        "the limit holds: the client keeps a session for every hostname",
-        || metrics.num_alive_tasks() <= initial_task_count + MAX_SESSION_COUNT,
-    );
+    wait_until("the client has ended most sessions", || {
+        metrics.num_alive_tasks() <= initial_task_count + MAX_SESSION_COUNT
+    });
 }
