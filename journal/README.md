@@ -32,6 +32,8 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [window-restoration](window-restoration.md): Announcing a window to a silent server, and withdrawing only in surges of downloads.
 - [window-helper](window-helper.md): The privileged process that withdraws a window.
 - [bandwidth-controller](bandwidth-controller.md): One downlink controller for all workers, and limits that rise again.
+- [bottleneck-classifier](bottleneck-classifier.md): One classifier of delay for both directions: slow clients, false delay and hidden delay.
+- [policers](policers.md): Lines that drop packets without a queue.
 - [ingress](ingress.md): Announced rates and servers' windows.
 - [server-windows](server-windows.md): Opening a server's window by an exact amount. **Replaced** by [window-leases](window-leases.md).
 - [downlink-estimator](downlink-estimator.md): Telling a downlink's queue from jitter, losses and false reports.

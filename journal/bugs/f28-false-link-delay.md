@@ -169,3 +169,7 @@ The same probe separates the false delays below from a real queue, if the honest
 | A hidden delay beside larger shares | Up to 0.75 s | The trial that refutes two liars is the one that this peer wins | `a_peer_that_hides_its_delay_beside_new_transfers_causes_no_long_queue` |
 
 We also saw a link with 2 to 8 ms of jitter get 0.29 of its offer without any false delay, beside two peers that kept declaring new transfers but sent only 20% of the line each. We did not trace that.
+
+## Replaced
+
+[One classifier](../bottleneck-classifier.md) has replaced all three repairs, and the three expected failures above now pass.

@@ -32,3 +32,7 @@ With 30 chats of three clients through such a guard of 2 Mbit/s, the first versi
 By reading, two slow relays can mislead a middle in the same way.
 
 The pacer still holds other clients' chat, so the scenario's P3 and P4 stay expected failures. Exempting only the undelayed links from it is untried.
+
+## Replaced
+
+[One classifier](../bottleneck-classifier.md) now covers links to relays too, and keeps the pacer at the line's known rate. The bound of eight links remains, and is in the threat model.

@@ -1,4 +1,6 @@
-# The uplink estimate does not follow a large fall of the line (open)
+# The uplink estimate does not follow a large fall of the line (fixed in the model)
+
+[The classifier's entry](../bottleneck-classifier.md#a-line-that-falls-to-a-hundredth) has the fix. What follows preceded it.
 
 **Found by** an independent model's test of the core. A middle fell from 1 Gbit/s to 1 Mbit/s under two downloads. Its estimate was unchanged 50 s later, and chat took 0.14 to 0.49 s instead of 23 ms.
 

@@ -110,11 +110,6 @@ impl Egress {
         self.meter.remove_socket(index);
     }
 
-    /// Records that the link's peer has this node as its guard.
-    pub fn mark_client_link(&mut self, index: usize) {
-        get_socket(&mut self.sockets, index).is_to_client = true;
-    }
-
     /// Applies the peer's `Rate` frame.
     pub fn set_peer_rate(&mut self, index: usize, rate: u32, burst_bytes: u32, now: Instant) {
         let window = &mut get_socket(&mut self.sockets, index).window;
@@ -169,7 +164,7 @@ impl Egress {
     /// delay the ACK of a single segment by up to 200 ms, which would hide any shorter queue.
     pub fn request_ack(&mut self, index: usize, byte_count: usize) -> bool {
         let socket = get_socket(&mut self.sockets, index);
-        self.sample_bytes = self.uplink.claim_sample(byte_count, socket.is_to_client);
+        self.sample_bytes = self.uplink.claim_sample(byte_count, socket.id);
         self.sample_bytes.is_some() && byte_count <= socket.window.get_sample().mss
     }
 

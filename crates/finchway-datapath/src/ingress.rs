@@ -4,9 +4,9 @@
 //! |---|---|
 //! | `meter`, `link_delay` | The rates, bulk flows and one-way delay of each source |
 //! | `estimator`, `arrivals`, `queue_detector`, `queue_measurement`, `rate_probe` | The rate of a bottleneck |
-//! | `downlink`, `shared_delay`, `disputed_delay`, `unshared_delay` | The node's controller, which applies that to all input |
-//! | `source_limit`, `server_source` | Applies it to a source whose delay no other shares |
-//! | `shares`, `division`, `share_trial` | Each source's share of that rate |
+//! | `downlink`, `shared_delay`, `bypass` | The node's controller, which applies that to all input |
+//! | `source_limit`, `server_source`, `server_loss` | Applies it to a source whose delay or loss no other shares |
+//! | `shares`, `division` | Each source's share of that rate |
 //! | `link_rates` | Announces the shares to peers |
 //! | `server_windows`, `budget`, `request_queue`, `answer_history`, `cpu_shortage` | Lease servers' windows at the rate that links leave |
 //! | `stream_input`, `flow`, `window_size`, `backlog_target`, `refill_timer`, `flight_timer`, `receive_buffer` | The window of one server |
@@ -17,8 +17,8 @@ mod answer_history;
 mod arrivals;
 mod backlog_target;
 mod budget;
+mod bypass;
 mod cpu_shortage;
-mod disputed_delay;
 mod division;
 mod downlink;
 mod estimator;
@@ -33,16 +33,15 @@ mod rate_probe;
 pub(crate) mod receive_buffer;
 mod refill_timer;
 mod request_queue;
+mod server_loss;
 mod server_source;
 mod server_windows;
-mod share_trial;
 mod shared_delay;
 mod shares;
 mod source_limit;
 mod stream_input;
 #[cfg(test)]
 mod tests;
-mod unshared_delay;
 mod window_size;
 
 use std::{
@@ -58,6 +57,7 @@ pub use self::{downlink::Downlink, receive_buffer::InitialWindow};
 use self::{
     downlink::{Budget, REPORT_INTERVAL, Report},
     link_rates::{Announcement, LinkRates},
+    server_loss::LossSampler,
     server_windows::ServerWindows,
     shares::{DIVISION_INTERVAL, LinkClaims},
 };
@@ -94,6 +94,7 @@ pub(crate) struct Ingress {
     budget: Budget,
     links: LinkRates,
     pub servers: ServerWindows,
+    server_loss: LossSampler,
     /// The wire bytes since the previous iteration: all of them, and those that are not from servers.
     unreported_bytes: f64,
     unleased_bytes: f64,
@@ -115,6 +116,7 @@ impl Ingress {
             budget: downlink.get_budget(),
             links: LinkRates::new(now),
             servers: ServerWindows::new(worker, &downlink, now),
+            server_loss: LossSampler::default(),
             downlink,
             unreported_bytes: 0.0,
             unleased_bytes: 0.0,
@@ -128,7 +130,7 @@ impl Ingress {
 
     /// Starts to measure a link that crosses the downlink. Calls for any other link do nothing.
     pub fn add_link(&mut self, socket: usize, now: Instant) {
-        self.links.add_link(socket, now);
+        (self.links).add_link(socket, self.downlink.allocate_source_id(), now);
     }
 
     pub fn remove_link(&mut self, socket: usize) {
@@ -217,6 +219,13 @@ impl Ingress {
         self.unreported_bytes += to_wire_bytes(byte_count);
         self.servers
             .record_arrival(input, byte_count, unsent_bytes, now)
+    }
+
+    /// Call when the paced stream `key` has received bytes on `socket`.
+    pub fn check_server_loss(&mut self, key: StreamKey, socket: &dyn SocketIo, now: Instant) {
+        if let Some(is_lossy) = self.server_loss.check_stream(key, socket, now) {
+            self.downlink.servers.lock().policer.record_check(is_lossy);
+        }
     }
 
     pub fn pop_announcement(&mut self) -> Option<Announcement> {

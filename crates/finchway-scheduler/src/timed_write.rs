@@ -119,7 +119,6 @@ mod tests {
     fn measure_delay_ms(polls: &[(u64, usize, usize)]) -> Option<u128> {
         let start = DelaySample {
             link: 0,
-            is_to_client: false,
             sent_at: Instant::now(),
             charged_bytes: 0,
             byte_count: 0,

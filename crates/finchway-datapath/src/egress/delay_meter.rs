@@ -88,7 +88,6 @@ impl DelayMeter {
                     let link_delay = socket.path_delay.record_sample(delay, now);
                     let sample = DelaySample {
                         link: socket.id,
-                        is_to_client: socket.is_to_client,
                         delay,
                         ..result
                     };

@@ -29,7 +29,6 @@ pub(super) struct GatedSocket {
     pub selector: CongestionControlSelector,
     /// Reno is selected, and the host allows it.
     uses_reno: bool,
-    pub is_to_client: bool,
 }
 
 impl GatedSocket {
@@ -44,7 +43,6 @@ impl GatedSocket {
             timeout_recovery: TimeoutRecovery::default(),
             selector: CongestionControlSelector::default(),
             uses_reno: true,
-            is_to_client: false,
         };
         if uplink.kind == SchedulerKind::Paced {
             socket

@@ -99,13 +99,6 @@ fn bandwidth_rate_bounds_the_rate_and_the_capacity_of_every_kind() {
 }
 
 #[test]
-fn bandwidth_rate_far_above_the_estimate_leaves_the_capacity_to_be_measured() {
-    let can_measure = [None, Some(6_250_000), Some(600_000), Some(100_000)]
-        .map(|rate| Uplink::new(SchedulerKind::Paced, rate, Instant::now()).can_measure_capacity());
-    assert_eq!(can_measure, [true, true, false, false]);
-}
-
-#[test]
 fn single_segment_is_timed_only_with_an_ack_request() {
     let (egress, now) = (&mut create_gate(SchedulerKind::Paced), Instant::now());
     for expected in [false, false, false, true] {

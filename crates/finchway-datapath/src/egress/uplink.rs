@@ -1,6 +1,8 @@
 //! The pacer and the rate controller that all workers share.
 
 use std::{
+    mem,
+    ops::Range,
     sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -18,8 +20,8 @@ const UNLIMITED_RATE: u64 = 50_000_000_000;
 /// Writes are timed at equal distances in bytes, which gives this many per second at the full rate.
 const SAMPLES_PER_SECOND: u64 = 1000;
 const MIN_SAMPLE_DISTANCE_BYTES: u64 = 2000;
-/// No pulse exceeds `bandwidth_rate`, so an estimate of this share proves it.
-const PROVEN_CEILING_PERCENT: u64 = 75;
+/// Traffic far below the rate still has a write timed in each such interval, at the minimum distance.
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The host's uplink. Rates are in bytes per second and include packet headers.
 #[derive(Debug)]
@@ -41,9 +43,9 @@ struct State {
     input_limit: InputLimit,
     bandwidth_rate: Option<u64>,
     lost_bytes: u64,
-    /// The write that takes the pacer's total beyond this is timed.
-    next_sample_bytes: u64,
-    previous_sample_bytes: u64,
+    /// The pacer's totals before and after the latest timed write, and its time.
+    sample_bytes: Range<u64>,
+    sampled_at: Instant,
     updated_at: Instant,
 }
 
@@ -63,12 +65,8 @@ impl Uplink {
                 input_limit: InputLimit::new(now),
                 bandwidth_rate,
                 lost_bytes: 0,
-                previous_sample_bytes: 0,
-                next_sample_bytes: if kind == SchedulerKind::Paced {
-                    MIN_SAMPLE_DISTANCE_BYTES
-                } else {
-                    u64::MAX
-                },
+                sample_bytes: 0..0,
+                sampled_at: now,
                 updated_at: now,
             }),
         };
@@ -88,7 +86,7 @@ impl Uplink {
     /// See [`RateController::assume_rate`].
     pub fn assume_rate(&self, tested: TestedRate, now: Instant) {
         let state = &mut self.state.lock();
-        state.controller.assume_rate(tested, now);
+        state.controller.assume_rate(tested);
         state.pacer.forget_estimates(now);
         self.update_rates(state, now);
     }
@@ -101,18 +99,8 @@ impl Uplink {
     /// Returns the smaller of the configured and the measured ceiling, if either exists.
     pub fn get_capacity(&self) -> Option<u64> {
         let state = self.state.lock();
-        let capacity = state.controller.get_capacity(state.updated_at);
+        let capacity = state.controller.get_capacity();
         state.bandwidth_rate.into_iter().chain(capacity).min()
-    }
-
-    /// Returns whether the capacity is unknown, and more load could measure it. `bandwidth_rate` may
-    /// exceed the line's rate, so it counts only once the estimate is near it.
-    pub fn can_measure_capacity(&self) -> bool {
-        let state = self.state.lock();
-        self.kind == SchedulerKind::Paced
-            && state.controller.get_capacity(state.updated_at).is_none()
-            && (state.bandwidth_rate)
-                .is_none_or(|ceiling| self.get_rate() < ceiling / 100 * PROVEN_CEILING_PERCENT)
     }
 
     /// See [`RateController::get_saturated_rate`].
@@ -123,11 +111,6 @@ impl Uplink {
     /// See [`RateController::get_delay`].
     pub fn get_delay(&self) -> Duration {
         Duration::from_micros(self.delay_micros.load(Relaxed))
-    }
-
-    /// See [`RateController::has_filled_link`].
-    pub fn has_filled_link(&self) -> bool {
-        self.state.lock().controller.has_filled_link()
     }
 
     /// Returns the number of `TCP_INFO` reads by all workers.
@@ -204,18 +187,26 @@ impl Uplink {
         self.state.lock().controller.record_blocked_write(now);
     }
 
-    /// If the caller must time its next write, of `byte_count` bytes, returns the bytes since the
-    /// previous timed write began.
-    pub(super) fn claim_sample(&self, byte_count: usize, is_to_client: bool) -> Option<u64> {
-        let state = &mut self.state.lock();
+    /// If the caller must time its next write to `link`, of `byte_count` bytes, returns the
+    /// [`DelaySample::byte_count`] of its sample.
+    pub(super) fn claim_sample(&self, byte_count: usize, link: usize) -> Option<u64> {
+        if self.kind != SchedulerKind::Paced {
+            return None;
+        }
+        let state = &mut *self.state.lock();
         let start_bytes = state.pacer.get_charged_bytes();
         let end_bytes = start_bytes + byte_count as u64;
-        let is_relay_sample = !is_to_client && state.controller.claim_relay_sample();
-        (is_relay_sample || end_bytes >= state.next_sample_bytes).then(|| {
-            state.next_sample_bytes =
-                end_bytes + MIN_SAMPLE_DISTANCE_BYTES.max(self.get_rate() / SAMPLES_PER_SECOND);
-            start_bytes - std::mem::replace(&mut state.previous_sample_bytes, start_bytes)
-        })
+        let distance_bytes = if state.updated_at - state.sampled_at < MAX_SAMPLE_INTERVAL {
+            MIN_SAMPLE_DISTANCE_BYTES.max(self.get_rate() / SAMPLES_PER_SECOND)
+        } else {
+            MIN_SAMPLE_DISTANCE_BYTES
+        };
+        if end_bytes < state.sample_bytes.end + distance_bytes {
+            return state.controller.claim_reference_sample(link).then_some(0);
+        }
+        state.sampled_at = state.updated_at;
+        let previous = mem::replace(&mut state.sample_bytes, start_bytes..end_bytes);
+        Some((start_bytes - previous.start).max(1))
     }
 
     /// Returns the write's sample, without a delay.
@@ -301,7 +292,6 @@ impl State {
     fn describe_pacer(&self, now: Instant) -> DelaySample {
         DelaySample {
             link: 0,
-            is_to_client: false,
             sent_at: now,
             charged_bytes: self.pacer.get_charged_bytes() - self.lost_bytes,
             byte_count: 0,

@@ -1,11 +1,14 @@
 //! Divides the bulk part of the downlink among sources: links, and the servers.
 
-use super::arrivals::CELL_BYTES;
+use super::{arrivals::CELL_BYTES, bypass::BYPASS_GAIN};
 
 /// A source's demand is a multiple of its peak rate, plus a fraction of the mean share. What it
 /// leaves unused is lost until the next division, so only a starting source gets much.
 const STEADY_GROWTH: (f64, f64) = (1.06, 0.03);
 const START_GROWTH: (f64, f64) = (2.0, 0.4);
+
+/// A bypassing source weighs this many times as much as all others together, and so gets its demand first.
+const BYPASS_WEIGHT: f64 = 20.0;
 
 /// However little its flows have sent, a source may move each of them this fast.
 const MIN_FLOW_RATE: f64 = 3.0 * CELL_BYTES;
@@ -20,16 +23,12 @@ pub(super) struct Claim {
     pub weight: f64,
     /// A transfer has just started, so `bulk_rate` says little about the demand.
     pub is_starting: bool,
-    /// `None` for servers.
-    pub link: Option<LinkClaim>,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct LinkClaim {
-    /// The link's own limit. A share beyond it would stay unused, and keep the downlink's limit from rising.
+    /// See [`DelaySample::source`](super::downlink::DelaySample::source).
+    pub source: usize,
+    /// A link's own limit. A share beyond it would stay unused, and keep the downlink's limit from rising.
     pub max_rate: f64,
-    /// See [`ShareTrial`](super::share_trial::ShareTrial).
-    pub is_on_trial: bool,
+    /// See [`Bypass`](super::bypass::Bypass).
+    pub is_bypassing: bool,
 }
 
 /// Returns the fraction of a contended downlink to which each claim is entitled.
@@ -37,15 +36,9 @@ fn compute_fractions(claims: &[Claim]) -> Vec<f64> {
     let total_weight: f64 = claims.iter().map(|claim| claim.weight).sum();
     let total_count: f64 = claims.iter().map(|claim| claim.flow_count).sum();
     // As in the scheduler, long transfers keep half of an equal share beside new ones.
-    let compute_fraction =
-        |claim: &Claim| (claim.weight / total_weight + claim.flow_count / total_count) / 2.0;
-    let trial_fraction = (claims.iter())
-        .filter(|claim| claim.link.is_some_and(|link| !link.is_on_trial))
-        .map(compute_fraction)
-        .fold(0.0, f64::max);
-    let fractions = claims.iter().map(|claim| match claim.link {
-        Some(link) if link.is_on_trial => compute_fraction(claim).max(trial_fraction),
-        _ => compute_fraction(claim),
+    let fractions = claims.iter().map(|claim| match claim.is_bypassing {
+        true => BYPASS_WEIGHT,
+        false => (claim.weight / total_weight + claim.flow_count / total_count) / 2.0,
     });
     let total_fraction: f64 = fractions.clone().sum();
     fractions
@@ -60,11 +53,13 @@ pub(super) fn divide_rate(total_rate: f64, claims: &[Claim]) -> Vec<f64> {
         .map(|(index, (claim, fraction))| {
             let (gain, headroom) = if claim.is_starting {
                 START_GROWTH
+            } else if claim.is_bypassing {
+                (BYPASS_GAIN, STEADY_GROWTH.1)
             } else {
                 STEADY_GROWTH
             };
             let demand = (gain * claim.peak_bulk_rate + headroom * mean_rate)
-                .min(claim.link.map_or(f64::INFINITY, |link| link.max_rate))
+                .min(claim.max_rate)
                 .max(claim.flow_count * MIN_FLOW_RATE);
             (demand, fraction, index)
         })
@@ -105,7 +100,9 @@ mod tests {
             flow_count: 30.0,
             weight: 30.0,
             is_starting: false,
-            link: None,
+            source: 0,
+            max_rate: f64::INFINITY,
+            is_bypassing: false,
         });
         assert!(divide_rate(1e6, &claims)[1] > 30.0 * 2.0 * CELL_BYTES);
     }

@@ -5,7 +5,7 @@ use std::{
     mem,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -15,13 +15,12 @@ use parking_lot::Mutex;
 
 use super::{
     budget::SharedBucket,
-    disputed_delay::DisputedDelay,
+    bypass::Bypass,
     estimator::{Estimator, INITIAL_RATE},
     request_queue::RequestQueue,
     server_source::ServerSource,
     shared_delay::{DelayAgreement, MIN_LINK_DELAY, compute_link_delay},
     shares::{Division, LinkClaims, LinkShares},
-    unshared_delay::{DelayHistory, remove_unshared_delay},
 };
 use crate::Uplink;
 
@@ -40,13 +39,20 @@ const LARGE_LINK_FRACTION: f64 = 0.03;
 const PROVEN_FRACTION: f64 = 0.8;
 const UNANIMOUS_DELAY: f64 = 0.004;
 
+pub(super) const SERVER_SOURCE: usize = 0;
+
 #[derive(Clone, Copy, Debug)]
 pub(super) struct DelaySample {
-    pub is_link: bool,
+    /// Unique among the links of all workers, or [`SERVER_SOURCE`].
+    pub source: usize,
     pub delay: f64,
     pub rate: f64,
-    /// `None` for servers, and for a link with few samples.
-    pub history: Option<DelayHistory>,
+}
+
+impl DelaySample {
+    pub fn is_link(&self) -> bool {
+        self.source != SERVER_SOURCE
+    }
 }
 
 /// What one worker has measured. Rates are in wire bytes per second.
@@ -73,8 +79,6 @@ pub(super) struct Budget {
     pub shared_delay: f64,
     /// The fraction of each source's recent low-rate input for which `rate` has room.
     pub low_rate_gain: f64,
-    /// The mean delay in seconds that two links have without a witness.
-    pub unrefuted_delay: f64,
     /// `rate`, or less if the servers have a limit of their own. They take what links leave of it.
     pub lease_rate: f64,
     /// What all links may send together, whatever the downlink carries: their ACKs and credit must fit the uplink.
@@ -90,6 +94,7 @@ pub struct Downlink {
     state: Mutex<State>,
     /// The running total of the input in wire bytes.
     total_bytes: AtomicU64,
+    next_source_id: AtomicUsize,
     pub(super) servers: Arc<Mutex<ServerSource>>,
     pub(super) server_bucket: Arc<Mutex<SharedBucket>>,
     pub(super) requests: Arc<Mutex<RequestQueue>>,
@@ -106,7 +111,7 @@ struct State {
     estimator: Estimator,
     agreement: DelayAgreement,
     proven_rate: f64,
-    dispute: DisputedDelay,
+    bypass: Bypass,
 }
 
 impl Downlink {
@@ -126,9 +131,10 @@ impl Downlink {
                 estimator: Estimator::new(0.0, now),
                 agreement: DelayAgreement::default(),
                 proven_rate: 0.0,
-                dispute: DisputedDelay::default(),
+                bypass: Bypass::new(now),
             }),
             total_bytes: AtomicU64::new(0),
+            next_source_id: AtomicUsize::new(SERVER_SOURCE + 1),
             servers: Arc::new(Mutex::new(ServerSource::new(now))),
             server_bucket: Arc::new(Mutex::new(SharedBucket::new(INITIAL_RATE, now))),
             requests: Arc::new(Mutex::new(RequestQueue::new(now))),
@@ -140,6 +146,7 @@ impl Downlink {
     pub fn assume_rate(&self, tested: TestedRate, now: Instant) {
         let state = &mut *self.state.lock();
         state.estimator.assume_rate(tested);
+        state.bypass.known_rate = tested.rate as f64;
         let total_bytes = self.total_bytes.load(Relaxed) as f64;
         state.update_budget(total_bytes, &self.servers, false, now.max(state.updated_at));
     }
@@ -152,6 +159,10 @@ impl Downlink {
 
     pub(super) fn get_budget(&self) -> Budget {
         self.state.lock().budget
+    }
+
+    pub(super) fn allocate_source_id(&self) -> usize {
+        self.next_source_id.fetch_add(1, Relaxed)
     }
 
     pub(super) fn take_turn_shard(&self) -> Shard {
@@ -173,7 +184,7 @@ impl Downlink {
 
     /// Call in each iteration that has input. The estimator measures rates over a few reports, so input
     /// that waited for its worker's next report would distort them.
-    pub(super) fn record_input(&self, wire_bytes: f64) {
+    pub fn record_input(&self, wire_bytes: f64) {
         self.total_bytes.fetch_add(wire_bytes as u64, Relaxed);
     }
 
@@ -203,7 +214,8 @@ impl Downlink {
                 let meter = &self.servers.lock().meter;
                 (meter.compute_claim(now), meter.get_rate(now))
             };
-            (state.division).divide_limit(state.budget.rate, claim, rate, now);
+            let is_bypassing = |source| state.bypass.is_bypassing(source);
+            (state.division).divide_limit(state.budget.rate, claim, rate, is_bypassing, now);
         }
     }
 
@@ -236,6 +248,7 @@ impl State {
                 &self.budget,
                 now,
             );
+            servers.detect_policer(weighted_sample, now);
             (sample, servers.limit.get_limit())
         };
         let link_samples = reports.flat_map(|report| &report.link_samples).copied();
@@ -260,13 +273,12 @@ impl State {
 
     fn update_estimates(&mut self, total_bytes: f64, mut samples: Vec<DelaySample>, now: Instant) {
         let elapsed = (now - mem::replace(&mut self.updated_at, now)).min(3 * REPORT_INTERVAL);
-        let reported_samples = samples.clone();
-        self.budget.unrefuted_delay = remove_unshared_delay(&mut samples);
+        (self.bypass).classify_samples(&mut samples, elapsed.as_secs_f64(), now);
         let mut delay = self.agreement.find_delay(&mut samples, now);
         let limit = self.estimator.get_limit();
         let min_rate = LARGE_LINK_FRACTION * self.estimator.get_arrival_rate();
         let mut link_delays = (samples.iter().rev())
-            .filter(|sample| sample.is_link && sample.rate > min_rate)
+            .filter(|sample| sample.is_link() && sample.rate > min_rate)
             .map(|sample| sample.delay);
         let [longest_delay, second_delay] = [(); 2].map(|()| link_delays.next().unwrap_or(0.0));
         let is_sufficient = limit > FORWARDED_FRACTION * self.estimator.uplink_capacity;
@@ -285,31 +297,25 @@ impl State {
         let limit = self.estimator.get_limit();
         if !self.estimator.has_queue() {
             self.proven_rate = self.proven_rate.max(self.estimator.get_sustained_rate());
-            self.dispute.record_proven_rate(self.proven_rate);
         } else if samples.iter().all(|sample| sample.delay > UNANIMOUS_DELAY) {
             self.proven_rate = self.proven_rate.min(limit);
         }
-        self.dispute.record_samples(
-            &reported_samples,
-            self.estimator.has_queue(),
-            self.estimator.get_arrival_rate(),
-            elapsed.as_secs_f64(),
-        );
+        (self.bypass).record_response(delay.unwrap_or(0.0), &self.estimator, now);
         self.budget.shared_delay = delay.filter(|_| limit >= self.get_limit()).unwrap_or(0.0);
     }
 
     fn get_limit(&self) -> f64 {
-        self.estimator
-            .get_limit()
-            .max(PROVEN_FRACTION * self.proven_rate)
-            .max(self.dispute.get_min_limit())
+        let limit = self.estimator.get_limit();
+        (self.bypass).raise_limit(limit.max(PROVEN_FRACTION * self.proven_rate))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use finchway_protocol::frame::Demand;
+
     use super::*;
-    use crate::ingress::unshared_delay::HistoryMeter;
+    use crate::ingress::{Transfer, division::Claim, meter::SourceMeter};
 
     fn report_input(
         downlink: &Downlink,
@@ -326,29 +332,59 @@ mod tests {
     }
 
     /// Two links of 1.25 MB/s report up to 18 ms of false delay. A third source without delay starts
-    /// later, and offers 3 MB/s.
-    fn assert_false_delay_is_refuted(is_third_a_link: bool) {
+    /// later, and offers 3 MB/s. Links send their shares, and servers what links leave.
+    fn assert_false_delay_is_refuted(third_source: usize) {
         let mut now = Instant::now();
         let downlink = Downlink::new(1, now);
-        let (mut meters, mut third_rate) = ([(); 2].map(|()| HistoryMeter::new(now)), 0.0);
+        let mut meters = [(); 3].map(|()| (SourceMeter::new(now), Transfer::default()));
+        let (sources, mut shares, mut third_rate) = ([1, 2, third_source], [1e5_f64; 3], 0.0);
         for index in 0..3000_u32 {
             now += REPORT_INTERVAL;
-            let (limit, has_third) = (downlink.get_budget().rate, index >= 700);
-            let liar_rate = (limit / if has_third { 3.0 } else { 2.0 }).min(1.25e6);
-            third_rate = f64::from(has_third) * (limit - 2.0 * liar_rate).min(3e6);
-            let mut create_sample = |meter_index: usize, delay, rate, is_link| DelaySample {
-                is_link,
-                delay,
-                rate,
-                history: (meters[meter_index].record_sample(delay, rate, rate, now))
-                    .filter(|_| is_link),
-            };
+            let mut rates = [shares[0].min(1.25e6), shares[1].min(1.25e6), shares[2]];
+            if third_source == SERVER_SOURCE {
+                rates[2] = downlink.get_budget().lease_rate - rates[0] - rates[1];
+            }
+            rates[2] = rates[2].clamp(0.0, 3e6);
             let delay =
                 f64::from(index >= 200) * f64::from(((index + 50) % 100).abs_diff(50)) * 0.00036;
-            let mut samples = vec![create_sample(0, delay, liar_rate, true); 2];
-            samples.extend(has_third.then(|| create_sample(1, 0.0, third_rate, is_third_a_link)));
-            let wire_bytes = (2.0 * liar_rate + third_rate) * REPORT_INTERVAL.as_secs_f64();
-            report_input(&downlink, wire_bytes, samples, now);
+            let (mut samples, mut claims, mut total_bytes) =
+                (Vec::new(), LinkClaims::default(), 0.0);
+            for socket in 0..if index < 700 { 2 } else { 3 } {
+                let (source, wire_bytes) = (
+                    sources[socket],
+                    rates[socket] * REPORT_INTERVAL.as_secs_f64(),
+                );
+                let (link_meter, transfer) = &mut meters[socket];
+                let servers = &mut *downlink.servers.lock();
+                let meter = if source == SERVER_SOURCE {
+                    &mut servers.meter
+                } else {
+                    link_meter
+                };
+                meter.record_input(wire_bytes, now);
+                meter.record_bulk(transfer, wire_bytes, Demand::MAX, now);
+                let claim = meter.compute_claim(now).filter(|_| source != SERVER_SOURCE);
+                claims
+                    .claims
+                    .extend(claim.map(|claim| (socket, Claim { source, ..claim })));
+                let delay = f64::from(socket < 2) * delay;
+                samples.push(DelaySample {
+                    source,
+                    delay,
+                    rate: meter.get_rate(now),
+                });
+                total_bytes += wire_bytes;
+            }
+            report_input(&downlink, total_bytes, samples, now);
+            downlink.submit_claims(0, claims, now);
+            for (socket, share) in downlink
+                .take_shares(0)
+                .into_iter()
+                .flat_map(|result| result.shares)
+            {
+                shares[socket] = share;
+            }
+            third_rate = rates[2];
         }
         assert!(
             third_rate > 2.9e6,
@@ -384,14 +420,12 @@ mod tests {
 
     #[test]
     fn a_link_refutes_a_short_false_delay() {
-        assert_false_delay_is_refuted(true);
+        assert_false_delay_is_refuted(3);
     }
 
-    /// Known issue: remove `should_panic` and the README's row once this test no longer panics.
     #[test]
-    #[should_panic(expected = "false delay holds the limit")]
     fn servers_refute_a_short_false_delay() {
-        assert_false_delay_is_refuted(false);
+        assert_false_delay_is_refuted(SERVER_SOURCE);
     }
 
     #[test]
@@ -401,10 +435,9 @@ mod tests {
             let downlink = Downlink::new(1, started_at);
             for index in 1..120 {
                 let samples = (0..7).map(|link_index| DelaySample {
-                    is_link: true,
+                    source: 1 + link_index,
                     delay: 0.05 * f64::from(index > 100 && link_index < delayed_count),
                     rate: 1e6,
-                    history: None,
                 });
                 report_input(
                     &downlink,

@@ -81,6 +81,17 @@ impl Estimator {
         }
     }
 
+    /// Starts below a policer that has delivered `rate`.
+    pub fn from_policer(rate: f64, now: Instant) -> Self {
+        let probe = RateProbe::from_policer(rate);
+        Self {
+            limit: probe.compute_start_limit(),
+            capacity: rate,
+            probe: Some(probe),
+            ..Self::new(rate, now)
+        }
+    }
+
     pub fn get_limit(&self) -> f64 {
         match (self.queue, self.probe) {
             (None, _) => self.limit,
@@ -114,6 +125,11 @@ impl Estimator {
 
     pub fn get_sustained_rate(&self) -> f64 {
         self.arrivals.compute_sustained_rate()
+    }
+
+    /// Returns the rate of the latest queue, or any higher input since.
+    pub fn get_capacity(&self) -> f64 {
+        (self.queue).map_or(self.capacity, |queue| queue.compute_capacity())
     }
 
     pub fn get_arrival_rate(&self) -> f64 {

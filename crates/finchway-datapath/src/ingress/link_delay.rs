@@ -25,7 +25,7 @@ const MIN_BYTES_PER_RECOVERY: f64 = 20_000.0;
 const MAX_RECOVERY_CREDIT: f64 = 3.0;
 
 /// No queue drops a packet at less delay than this.
-const MIN_DROP_DELAY: f64 = 0.002;
+pub(super) const MIN_DROP_DELAY: f64 = 0.002;
 
 #[derive(Debug)]
 pub(super) struct LinkDelay {

@@ -7,15 +7,13 @@ use finchway_scheduler::TokenBucket;
 
 use super::{
     SATURATED_FRACTION, URGENT_CHANGE,
-    division::{Claim, LinkClaim},
+    division::Claim,
     downlink::{Budget, DelaySample},
     link_delay::LinkDelay,
     meter::{SourceMeter, Transfer},
     receive_buffer::FIRST_WINDOW_BYTES,
-    share_trial::ShareTrial,
     shares::LinkShares,
     source_limit::SourceLimit,
-    unshared_delay::HistoryMeter,
 };
 
 const UNLIMITED_RATE: f64 = u32::MAX as f64;
@@ -65,10 +63,10 @@ struct RateError {
 }
 
 struct LinkInput {
+    /// Unique among the links of all workers.
+    source: usize,
     meter: SourceMeter,
     delay: LinkDelay,
-    history: HistoryMeter,
-    trial: ShareTrial,
     limit: SourceLimit,
     padding: Transfer,
     announced_rate: f64,
@@ -91,15 +89,14 @@ impl LinkRates {
         }
     }
 
-    pub fn add_link(&mut self, socket: usize, now: Instant) {
+    pub fn add_link(&mut self, socket: usize, source: usize, now: Instant) {
         self.links
             .resize_with(self.links.len().max(socket + 1), || None);
         self.link_count += 1;
         self.links[socket] = Some(Box::new(LinkInput {
             meter: SourceMeter::new(now),
             delay: LinkDelay::new(now),
-            history: HistoryMeter::new(now),
-            trial: ShareTrial::default(),
+            source,
             limit: SourceLimit::default(),
             announced_rate: UNLIMITED_RATE,
             written_rate: UNLIMITED_RATE,
@@ -166,20 +163,11 @@ impl LinkRates {
         self.limited_rate = 0.0;
         self.sampled_sockets.retain(|&socket| {
             let link = get_link(&mut self.links, socket);
-            let sample = link.delay.get_sample(now).map(|delay| {
-                let (delay, rate) = ((delay - stall).max(0.0), link.meter.get_rate(now));
-                DelaySample {
-                    is_link: true,
-                    delay,
-                    rate,
-                    history: link
-                        .history
-                        .record_sample(delay, rate, link.announced_rate, now),
-                }
+            let sample = link.delay.get_sample(now).map(|delay| DelaySample {
+                source: link.source,
+                delay: (delay - stall).max(0.0),
+                rate: link.meter.get_rate(now),
             });
-            if let Some(history) = sample.and_then(|sample| sample.history) {
-                (link.trial).record_sample(history, budget.unrefuted_delay, now);
-            }
             if let Some(sample) = &sample {
                 // A lossy link waits longer for its recoveries, and its sender's BBR holds bytes back.
                 let delay = sample.delay - link.delay.get_path_loss_delay(now);
@@ -209,10 +197,8 @@ impl LinkRates {
         self.bulk_sockets.retain(|&socket| {
             let link = get_link(&mut self.links, socket);
             let claim = link.meter.compute_claim(now).map(|claim| Claim {
-                link: Some(LinkClaim {
-                    max_rate: link.limit.get_limit(),
-                    is_on_trial: link.trial.is_running(now),
-                }),
+                source: link.source,
+                max_rate: link.limit.get_limit(),
                 ..claim
             });
             claims.extend(claim.map(|claim| (socket, claim)));
@@ -342,7 +328,6 @@ mod tests {
         arrival_rate: 1e6,
         shared_delay: 0.0,
         low_rate_gain: 1.0,
-        unrefuted_delay: 0.0,
         lease_rate: 1e6,
         max_link_rate: f64::INFINITY,
         link_count: LINK_COUNT,
@@ -359,7 +344,7 @@ mod tests {
 
     fn create_links(now: Instant) -> LinkRates {
         let mut links = LinkRates::new(now);
-        (0..LINK_COUNT).for_each(|socket| links.add_link(socket, now));
+        (0..LINK_COUNT).for_each(|socket| links.add_link(socket, socket + 1, now));
         links
     }
 

@@ -8,7 +8,11 @@ use std::{
 use finchway_protocol::frame::Demand;
 use finchway_scheduler::{DecayingMaximum, RateMeter, WindowedMinimum};
 
-use super::{division::Claim, downlink::DelaySample, estimator::SHORT_WINDOW};
+use super::{
+    division::Claim,
+    downlink::{DelaySample, SERVER_SOURCE},
+    estimator::SHORT_WINDOW,
+};
 
 pub(super) const RATE_TIME_CONSTANT: Duration = Duration::from_millis(200);
 
@@ -95,7 +99,9 @@ impl SourceMeter {
             flow_count,
             weight: self.weighted_flow_time.get_rate(now),
             is_starting: now - self.transfer_started_at < FLOW_TIMEOUT / 2,
-            link: None,
+            source: SERVER_SOURCE,
+            max_rate: f64::INFINITY,
+            is_bypassing: false,
         })
     }
 }
@@ -143,10 +149,9 @@ impl ServerDelayMeter {
             )
         };
         Some(DelaySample {
-            is_link: false,
+            source: SERVER_SOURCE,
             delay,
             rate,
-            history: None,
         })
     }
 }

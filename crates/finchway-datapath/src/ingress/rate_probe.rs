@@ -20,12 +20,16 @@ const HARMFUL_DELAY: f64 = 0.012;
 /// Two harmful queues in a row leave this fraction unused. See `journal/random-networks.md`.
 const MAX_HEADROOM: f64 = 0.08;
 
+/// A policer's bucket passes a higher rate for a while, so up to this multiple of its rate the probe stays slow.
+const MAX_POLICED_GAIN: f64 = 1.3;
+
 #[derive(Clone, Copy, Debug)]
 pub(super) struct RateProbe {
     measured_capacity: f64,
     /// The fraction that stays unused beyond the margin, because bursts have caused harmful delay.
     headroom: f64,
     time_constant: f64,
+    is_policed: bool,
 }
 
 impl RateProbe {
@@ -34,6 +38,7 @@ impl RateProbe {
             measured_capacity,
             headroom: 0.0,
             time_constant: RESPONSE_TIME,
+            is_policed: false,
         }
     }
 
@@ -41,6 +46,15 @@ impl RateProbe {
     pub fn from_test(measured_capacity: f64) -> Self {
         Self {
             time_constant: MAX_TIME_CONSTANT / 2.0,
+            ..Self::new(measured_capacity)
+        }
+    }
+
+    /// Each probe of a policer ends in lost packets, so it is rare and slow.
+    pub fn from_policer(measured_capacity: f64) -> Self {
+        Self {
+            time_constant: 3.0 * MAX_TIME_CONSTANT,
+            is_policed: true,
             ..Self::new(measured_capacity)
         }
     }
@@ -72,6 +86,7 @@ impl RateProbe {
             measured_capacity: capacity - (rise * 0.5).min(tolerance),
             headroom,
             time_constant,
+            is_policed: false,
         }
     }
 
@@ -91,6 +106,9 @@ impl RateProbe {
     /// The line has carried `capacity` since the measurement. Unless `is_useful`, more would gain little.
     /// Measurements that agree justify no slow probe if they are far below a recent rate, which is `is_in_dip`.
     pub fn compute_time_constant(&self, capacity: f64, is_useful: bool, is_in_dip: bool) -> f64 {
+        if self.is_policed && capacity < MAX_POLICED_GAIN * self.measured_capacity {
+            return self.time_constant;
+        }
         let time_constant = match (is_useful, is_in_dip || self.is_exceeded_by(capacity)) {
             (false, _) => self.time_constant.max(MAX_TIME_CONSTANT / 2.0),
             (true, false) => self.time_constant,

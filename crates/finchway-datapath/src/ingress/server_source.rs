@@ -5,6 +5,7 @@ use std::time::Instant;
 use super::{
     downlink::DelaySample,
     meter::{ServerDelayMeter, SourceMeter},
+    server_loss::{LossCause, PolicerDetector},
     source_limit::SourceLimit,
 };
 
@@ -13,6 +14,7 @@ pub(super) struct ServerSource {
     pub meter: SourceMeter,
     pub delay: ServerDelayMeter,
     pub limit: SourceLimit,
+    pub policer: PolicerDetector,
 }
 
 impl ServerSource {
@@ -21,12 +23,23 @@ impl ServerSource {
             meter: SourceMeter::new(now),
             delay: ServerDelayMeter::new(now),
             limit: SourceLimit::default(),
+            policer: PolicerDetector::new(now),
         }
     }
 
     pub fn record_input(&mut self, wire_bytes: f64, now: Instant) {
         self.meter.record_input(wire_bytes, now);
         self.limit.record_input(wire_bytes);
+    }
+
+    /// Limits the servers to a policer's rate. Their loss says nothing about links, since any server can cause it.
+    pub fn detect_policer(&mut self, sample: Option<DelaySample>, now: Instant) {
+        let delay = sample.map(|sample| sample.delay);
+        match (self.policer).detect_cause(self.limit.get_total_bytes(), delay, now) {
+            Some(LossCause::Policer(rate)) => self.limit.assume_policer(rate, now),
+            Some(LossCause::Path) => self.limit.remove_limit(),
+            None => {}
+        }
     }
 
     /// Delay of up to `host_delay` seconds is this host's own.

@@ -41,7 +41,7 @@ pub(super) fn compute_link_delay(
     min_delay: f64,
     max_delay: f64,
 ) -> Option<f64> {
-    let links = samples.iter().filter(|sample| sample.is_link);
+    let links = samples.iter().filter(|sample| sample.is_link());
     let total_rate: f64 = links.clone().map(|sample| sample.rate).sum();
     let queued_bytes: f64 =
         (links.map(|sample| sample.rate * sample.delay.min(MAX_LINK_DELAY))).sum();

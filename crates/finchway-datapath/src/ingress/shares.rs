@@ -87,6 +87,7 @@ impl Division {
         limit: f64,
         server_claim: Option<Claim>,
         server_rate: f64,
+        is_bypassing: impl Fn(usize) -> bool,
         now: Instant,
     ) {
         (self.due_at, self.divided_rate) = (now + DIVISION_INTERVAL, limit);
@@ -97,6 +98,9 @@ impl Division {
         let mut claims = Vec::from_iter(link_claims.map(|&(_, claim)| claim));
         let total_count = claims.len();
         claims.extend(server_claim);
+        for claim in &mut claims {
+            claim.is_bypassing = is_bypassing(claim.source);
+        }
         self.source_count = claims.len();
         let bulk_rate = limit - self.get_low_rate().min(MAX_LOW_RATE_FRACTION * limit);
         let shares = divide_rate(bulk_rate, &claims);
@@ -133,7 +137,9 @@ mod tests {
         flow_count: 1.0,
         weight: 1.0,
         is_starting: false,
-        link: None,
+        source: 0,
+        max_rate: f64::INFINITY,
+        is_bypassing: false,
     };
 
     #[test]
@@ -147,7 +153,13 @@ mod tests {
         };
         division.record_claims(0, claims, started_at);
         for index in 1..200 {
-            division.divide_limit(LIMIT, None, 0.0, started_at + index * DIVISION_INTERVAL);
+            division.divide_limit(
+                LIMIT,
+                None,
+                0.0,
+                |_| false,
+                started_at + index * DIVISION_INTERVAL,
+            );
         }
         let share = division.take_shares(0).unwrap().total_rate;
         assert!(share + division.compute_low_rate_gain(LIMIT) * low_rate < 1.01 * LIMIT);
@@ -169,7 +181,7 @@ mod tests {
                 };
                 division.record_claims(worker, claims, now);
             }
-            division.divide_limit(LIMIT, Some(CLAIM), LIMIT, now);
+            division.divide_limit(LIMIT, Some(CLAIM), LIMIT, |_| false, now);
             let mut shares = Vec::from_iter((0..worker_count).flat_map(|worker| {
                 let result = division.take_shares(worker).unwrap();
                 (result.shares.into_iter())

@@ -49,6 +49,19 @@ impl SourceLimit {
         }
     }
 
+    pub fn get_total_bytes(&self) -> f64 {
+        self.total_bytes
+    }
+
+    pub fn assume_policer(&mut self, rate: f64, now: Instant) {
+        let rate = rate.min(self.get_limit());
+        self.estimator = Some(Box::new(Estimator::from_policer(rate, now)));
+    }
+
+    pub fn remove_limit(&mut self) {
+        self.estimator = None;
+    }
+
     /// Returns infinity unless the source has met a queue.
     pub fn get_limit(&self) -> f64 {
         (self.estimator.as_ref())

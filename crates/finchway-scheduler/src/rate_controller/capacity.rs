@@ -4,14 +4,14 @@ use std::time::{Duration, Instant};
 
 use super::RESTART_GAIN;
 
-const LIFETIME: Duration = Duration::from_secs(3600);
+/// A link is the node's only one if no other has had a sample for this long.
+const ONLY_LINK_DURATION: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, Default)]
 pub(super) struct Capacity {
-    /// The confirmed rate, and when it expires.
-    confirmed: Option<(f64, Instant)>,
-    /// The rate of the latest queue that several links shared.
-    pub shared_rate: f64,
+    confirmed: Option<f64>,
+    /// The rate that was last confirmed. Unlike `confirmed`, it falls at once.
+    measured_rate: f64,
     /// The highest rate that pulses or acknowledged bytes have proved since `confirmed` was set.
     pub proven_rate: f64,
     /// The link of the latest sample, and when another link last had one.
@@ -19,9 +19,13 @@ pub(super) struct Capacity {
 }
 
 impl Capacity {
-    pub fn get_rate(&self, now: Instant) -> Option<f64> {
-        let (rate, expires_at) = self.confirmed?;
-        (now < expires_at).then_some(rate)
+    pub fn get_rate(&self) -> Option<f64> {
+        self.confirmed
+    }
+
+    /// Returns the highest rate that the line is known to carry, or zero.
+    pub fn get_known_rate(&self) -> f64 {
+        self.measured_rate.max(self.proven_rate)
     }
 
     pub fn record_proof(&mut self, rate: f64) {
@@ -37,18 +41,16 @@ impl Capacity {
     /// Takes a queue that delivered `rate`. One slow peer must not make the relay refuse the circuits
     /// of all others, nor must a passing competitor: so the capacity falls gradually.
     pub fn record_queue(&mut self, rate: f64, is_shared: bool, is_confirmed: bool, now: Instant) {
-        if is_shared {
-            self.shared_rate = rate;
-        }
-        let is_only_link = (self.latest_link.1).is_none_or(|time| now - time > LIFETIME);
+        let is_only_link = (self.latest_link.1).is_none_or(|time| now - time > ONLY_LINK_DURATION);
         if is_confirmed && (is_shared || is_only_link) {
-            let min_rate = RESTART_GAIN * self.get_rate(now).unwrap_or(0.0);
-            self.confirm_rate(rate.max(min_rate), now);
+            let min_rate = RESTART_GAIN * self.confirmed.unwrap_or(0.0);
+            self.confirm_rate(rate.max(min_rate));
+            self.measured_rate = rate;
         }
     }
 
-    pub fn confirm_rate(&mut self, rate: f64, now: Instant) {
-        self.confirmed = Some((rate, now + LIFETIME));
-        self.proven_rate = 0.0;
+    pub fn confirm_rate(&mut self, rate: f64) {
+        self.confirmed = Some(rate);
+        (self.measured_rate, self.proven_rate) = (rate, 0.0);
     }
 }

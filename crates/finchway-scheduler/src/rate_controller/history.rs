@@ -17,7 +17,6 @@ const STANDING_BATCH_COUNT: usize = 3;
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Point {
     pub link: usize,
-    pub is_to_client: bool,
     pub sent_at: f64,
     pub charged_bytes: f64,
     pub byte_count: f64,
@@ -71,10 +70,6 @@ impl History {
         is_recent
     }
 
-    pub fn get_samples(&self) -> &[Point] {
-        &self.samples
-    }
-
     pub fn compute_latest_delay(&self) -> f64 {
         Point::compute_mean(&self.samples[self.samples.len().saturating_sub(BATCH_SIZE)..]).delay
     }
@@ -108,7 +103,8 @@ impl History {
             let start = (self.samples).partition_point(|point| point.sent_at < start_time);
             let samples = &self.samples[start..];
             if let Some(model) = QueueModel::new(samples, rate, usual_noise) {
-                if let Some(fit) = model.find_queue(assumed_rate, rate) {
+                let fit = model.find_queue(assumed_rate, rate);
+                if let Some(fit) = fit.or_else(|| model.find_standing_queue(rate)) {
                     self.samples.drain(..start);
                     return Finding::Queue(fit);
                 }

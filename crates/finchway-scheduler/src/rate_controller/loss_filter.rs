@@ -22,13 +22,13 @@ pub(super) struct LossFilter {
 
 impl LossFilter {
     /// Takes the pacer's totals. After each `interval_bytes` with excessive loss, returns the rate
-    /// that they delivered.
+    /// that they delivered. Light loss is excessive only if the caller `expects_loss` from its own rate.
     pub fn detect_excess(
         &mut self,
         pacer: Point,
         total_lost_bytes: u64,
         interval_bytes: f64,
-        has_delay: bool,
+        expects_loss: bool,
     ) -> Option<f64> {
         let lost_bytes = (total_lost_bytes - self.lost_bytes) as f64;
         let sent_bytes = pacer.charged_bytes - self.start.charged_bytes + lost_bytes;
@@ -39,7 +39,7 @@ impl LossFilter {
         (self.start, self.lost_bytes) = (pacer, total_lost_bytes);
         let ratio = (lost_bytes / sent_bytes).min(MAX_PATH_RATIO);
         self.path_ratio += (ratio - self.path_ratio) * if self.was_excessive { 0.5 } else { 0.03 };
-        let max_bytes = TOLERATED_BYTES.max(f64::from(!has_delay) * MAX_LOSS_RATIO * sent_bytes);
+        let max_bytes = TOLERATED_BYTES.max(f64::from(!expects_loss) * MAX_LOSS_RATIO * sent_bytes);
         self.was_excessive = lost_bytes > max_bytes + 2.0 * self.path_ratio * sent_bytes;
         (self.was_excessive).then_some((sent_bytes - lost_bytes) / duration)
     }
@@ -50,7 +50,7 @@ mod tests {
     use super::*;
 
     /// Returns which of ten intervals that each lose 1% are excessive.
-    fn find_excessive_intervals(has_delay: bool) -> Vec<u64> {
+    fn find_excessive_intervals(expects_loss: bool) -> Vec<u64> {
         let mut filter = LossFilter::default();
         let is_excessive = |&index: &u64| {
             let pacer = Point {
@@ -58,7 +58,7 @@ mod tests {
                 charged_bytes: index as f64 * 990_000.0,
                 ..Point::default()
             };
-            filter.detect_excess(pacer, index * 10_000, 1e6, has_delay) == Some(990_000.0)
+            filter.detect_excess(pacer, index * 10_000, 1e6, expects_loss) == Some(990_000.0)
         };
         (1..=10).filter(is_excessive).collect()
     }

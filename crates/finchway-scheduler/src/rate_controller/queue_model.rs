@@ -14,6 +14,8 @@ const BURST: (f64, f64) = (0.001, 3000.0);
 /// The log-likelihood ratio at which a queue is detected, and at which a rate is refuted.
 const QUEUE_EVIDENCE: f64 = 4.0;
 const PROOF_EVIDENCE: f64 = 2.8;
+/// Only a line below this share of the rate can fill the sockets' windows unnoticed.
+const MAX_STANDING_SHARE: f64 = 0.125;
 /// ACKs that arrive at this multiple of the rate, for this time, were held up outside the line.
 const COMPRESSION: (f64, f64) = (4.0, 0.002);
 
@@ -106,6 +108,21 @@ impl QueueModel {
             .then_some(best)
     }
 
+    /// Returns the line that never idles in this window, if it is far slower than `expected_rate` and explains the
+    /// delays. Windows keep such a queue at one length, so only a pause shows that it follows the bytes.
+    pub fn find_standing_queue(&self, expected_rate: f64) -> Option<Fit> {
+        let (first, last) = (self.points[0], *self.points.last()?);
+        let rate = (last.charged_bytes - first.charged_bytes)
+            / (last.get_departure() - first.get_departure());
+        if !(rate > 0.0 && rate < MAX_STANDING_SHARE * expected_rate) {
+            return None;
+        }
+        let fit = self.fit_backlog(rate, 0.0, first.delay);
+        let max_misfit = self.fit_line(f64::MAX, 0.0).misfit - 2.0 * QUEUE_EVIDENCE;
+        (fit.misfit < max_misfit && fit.misfit < self.compute_step_misfit() - QUEUE_EVIDENCE)
+            .then_some(fit)
+    }
+
     /// Returns the highest rate, from `min_rate` on, whose queue the delays would have shown, even
     /// if a shaper passed `margin` more.
     pub fn find_proven_rate(&self, min_rate: f64, margin: f64) -> f64 {
@@ -118,7 +135,12 @@ impl QueueModel {
     }
 
     fn fit_line(&self, rate: f64, margin: f64) -> Fit {
-        let (mut residuals, mut backlog, mut last) = ([0.0; POINT_COUNT], -margin, self.points[0]);
+        self.fit_backlog(rate, margin, -margin)
+    }
+
+    /// Fits a line whose queue has the duration `backlog` at the first point.
+    fn fit_backlog(&self, rate: f64, margin: f64, mut backlog: f64) -> Fit {
+        let (mut residuals, mut last) = ([0.0; POINT_COUNT], self.points[0]);
         let residuals = &mut residuals[..self.points.len()];
         for (residual, &point) in residuals.iter_mut().zip(&self.points) {
             backlog += (point.charged_bytes - last.charged_bytes) / rate;

@@ -41,6 +41,11 @@ impl SaturationDetector {
         }
     }
 
+    /// Records that the latest queue may be at a few peers after all.
+    pub fn discard_queue(&mut self) {
+        self.queue_rate = None;
+    }
+
     pub fn record_blocked_write(&mut self, time: f64) {
         if time >= self.blocked_at + BLOCK_RESOLUTION {
             self.blocked_at = time;

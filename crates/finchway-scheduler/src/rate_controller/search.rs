@@ -17,6 +17,11 @@ const SPREAD_GAIN: f64 = 0.025;
 const MAX_DIFFERENCE: f64 = 0.2;
 /// The time in which the rate's distance beyond the estimate grows e-fold.
 const ACCELERATION_TIME: f64 = 0.25;
+/// A policer shows an excess only by loss, and only once its bucket is empty. Up to this multiple of its
+/// rate, these replace `GROWTH` and `ACCELERATION_TIME`: a bucket of 100 ms then drops 4% for a moment, every 15 s.
+const MAX_POLICED_GAIN: f64 = 1.3;
+const POLICED_GROWTH: f64 = 0.003;
+const POLICED_ACCELERATION_TIME: f64 = 6.0;
 /// The feedback delays in which its distance below the estimate shrinks e-fold.
 const RETURN_LOOP_COUNT: f64 = 3.0;
 
@@ -30,6 +35,8 @@ pub(super) struct Search {
     low_count: usize,
     /// The rate returns here quickly, with or without load.
     target_rate: f64,
+    /// The latest measurement was loss without a queue, above the estimate.
+    pub is_policed: bool,
 }
 
 impl Search {
@@ -42,6 +49,7 @@ impl Search {
             total_count: 2 * MEASUREMENT_COUNT,
             low_count: 0,
             target_rate: RESTART_GAIN * estimate,
+            is_policed: false,
         }
     }
 
@@ -60,7 +68,7 @@ impl Search {
         let change = (rate / std::mem::replace(&mut self.latest_measurement, rate)).ln();
         let is_low =
             rate < (1.0 - TOLERANCE) * previous_rate.max(self.target_rate).min(self.estimate);
-        self.total_count += 1;
+        (self.total_count, self.is_policed) = (self.total_count + 1, false);
         self.low_count = if is_low { self.low_count + 1 } else { 0 };
         if is_low && self.low_count < MEASUREMENT_COUNT {
             let max_rate = (1.0 + TOLERANCE) * self.estimate;
@@ -103,6 +111,10 @@ impl Search {
 
     /// Returns the relative increase of `rate` per second of full load.
     pub fn compute_growth(&self, rate: f64, noise: f64, loop_delay: f64) -> f64 {
+        if self.is_policed && rate < MAX_POLICED_GAIN * self.estimate {
+            return POLICED_GROWTH
+                + (rate / self.estimate).ln().max(0.0) / POLICED_ACCELERATION_TIME;
+        }
         let compute_difference = |index| {
             let rate: f64 = self.measurements.get(index).copied().unwrap_or_default();
             (rate / self.estimate).ln().abs().min(MAX_DIFFERENCE)

@@ -91,21 +91,16 @@ fn queue_of_one_link_among_several_is_no_capacity() {
         line.has_single_queued_link = true;
         line.run_for(30);
         assert_eq!(line.get_capacity(), None);
-        assert!(!line.senders[0].controller.has_filled_link());
     }
 }
 
 #[test]
-fn capacity_rises_without_a_queue_and_expires_after_an_hour() {
+fn capacity_rises_without_a_queue() {
     for mut line in create_lines(10.0) {
         line.run_until_settled();
-        assert!(line.senders[0].controller.has_filled_link());
         (line.link_rate, line.senders[0].offered_rate) = (1000.0 * MBIT, 100.0 * MBIT);
         line.run_for(10);
-        line.now += Duration::from_mins(59);
         assert!(line.get_capacity().unwrap() > 80.0 * MBIT);
-        line.now += Duration::from_mins(2);
-        assert_eq!(line.get_capacity(), None);
     }
 }
 
@@ -127,10 +122,9 @@ fn preempted_worker_may_report_an_earlier_time() {
     let (mut controller, sent_at) = (RateController::new(start), start + Duration::from_secs(1));
     let sample = DelaySample {
         link: 0,
-        is_to_client: false,
         sent_at,
         charged_bytes: 0,
-        byte_count: 0,
+        byte_count: 1,
         is_pacer_limited: true,
         delay: Duration::ZERO,
     };
@@ -156,7 +150,6 @@ fn times_in_any_order_leave_every_result_usable() {
             });
             let sample = DelaySample {
                 link: rng.random_range(0..4),
-                is_to_client: step % 3 > 0,
                 sent_at,
                 charged_bytes: step * 2000,
                 byte_count: 2000,

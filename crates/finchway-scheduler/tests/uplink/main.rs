@@ -278,6 +278,32 @@ fn policer_without_a_queue_bounds_the_rate_and_the_loss() {
 }
 
 #[test]
+fn policer_with_a_large_bucket_seldom_drops_packets() {
+    for burst_seconds in [0.1, 1.0] {
+        let mut line = Simulation::new(10.0, 20, 0);
+        (line.fifo_seconds, line.burst_bytes) = (0.0005, burst_seconds * line.link_rate);
+        line.queued_bytes = -line.burst_bytes;
+        line.run_for(20);
+        let outcomes = [(); 600].map(|()| line.run_steps(100));
+        let lossy_count = (outcomes.iter())
+            .filter(|outcome| outcome.loss_ratio > 0.0)
+            .count();
+        let share = outcomes
+            .iter()
+            .map(|outcome| outcome.min_share)
+            .sum::<f64>()
+            / 600.0;
+        assert!(
+            lossy_count < 40 && share > 0.95,
+            "{lossy_count} lossy intervals, share {share}"
+        );
+        line.link_rate *= 2.0;
+        line.run_for(40);
+        assert!(line.run_for(5).min_share > 0.9);
+    }
+}
+
+#[test]
 fn greedy_flow_gets_a_share_and_leaves_no_queue() {
     check_median_seed(&PATHS, |line| {
         line.run_until_settled();

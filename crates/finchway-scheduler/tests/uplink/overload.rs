@@ -1,5 +1,7 @@
 //! A line that is full although its capacity is unknown, or far below the estimate.
 
+use finchway_scheduler::TestedRate;
+
 use crate::simulation::{MBIT, Simulation};
 
 fn create_settled_lines(link_mbit: f64) -> impl Iterator<Item = Simulation> {
@@ -25,7 +27,8 @@ fn run_with_demand(
             sender.controller.record_blocked_write(line.now);
         }
         saturated_ms += u32::from(sender.controller.get_saturated_rate().is_some());
-        line.write_bytes = (sender.controller.get_rate() as f64 / 1000.0).max(2200.0);
+        let sample_bytes = sender.controller.get_rate() as f64 / 1000.0;
+        line.write_bytes = sample_bytes.min(0.02 * line.link_rate).max(2200.0);
         line.run_steps(1);
     }
     saturated_ms
@@ -69,10 +72,32 @@ fn overload_clients(
 #[test]
 fn few_slow_clients_do_not_limit_admission() {
     for (client_count, seed) in [(2, 0), (2, 1), (3, 2), (8, 3)] {
-        let (mut line, saturated_ms) = overload_clients(client_count, true, seed);
+        let (line, saturated_ms) = overload_clients(client_count, true, seed);
         assert_eq!((saturated_ms, line.get_capacity()), (0, None));
-        let controller = &mut line.senders[0].controller;
-        assert!(controller.claim_relay_sample() && !controller.claim_relay_sample());
+    }
+}
+
+/// Returns the rate in Mbit/s after two clients have met a queue of 2 Mbit/s on a line of a tested 100 Mbit/s.
+fn measure_rate_beside_two_clients(has_queue_at_clients: bool, seed: u64) -> f64 {
+    let mut line = Simulation::new(2.0, 20, seed);
+    (line.client_count, line.has_queue_at_clients) = (2, has_queue_at_clients);
+    let tested = TestedRate {
+        rate: (100.0 * MBIT) as u64,
+        is_saturated: true,
+    };
+    line.senders[0].controller.assume_rate(tested);
+    line.fifo_seconds = 0.3;
+    let fill_window = |line: &Simulation| (1000.0 * (25_000.0 - line.queued_bytes)).max(1.0);
+    run_with_demand(&mut line, 20, fill_window);
+    line.senders[0].controller.get_rate() as f64 / MBIT
+}
+
+#[test]
+fn queue_of_two_clients_lowers_a_tested_rate_only_if_it_delays_a_third_link() {
+    for seed in 0..5 {
+        let rates =
+            [true, false].map(|is_at_clients| measure_rate_beside_two_clients(is_at_clients, seed));
+        assert!(rates[0] > 90.0 && rates[1] < 3.0, "{rates:?}");
     }
 }
 
@@ -109,9 +134,7 @@ fn foreign_delay_neither_saturates_the_uplink_nor_replaces_its_estimate() {
     }
 }
 
-/// A known issue. See `journal/bugs/n-slowed-relay-keeps-estimate.md`.
 #[test]
-#[should_panic(expected = "the estimate is")]
 fn estimate_follows_a_line_that_falls_to_a_hundredth_under_window_limited_load() {
     for mut line in create_settled_lines(100.0) {
         run_with_demand(&mut line, 3, |_| 1000.0);

@@ -11,6 +11,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use crate::flow_queues::{FlowQueues, LINK_COUNT};
 
 pub const MBIT: f64 = 125_000.0;
+const RELAY_LINK: usize = 0;
 const STEP: Duration = Duration::from_millis(1);
 const MIN_BULK_WRITE_BYTES: f64 = 2200.0;
 
@@ -49,7 +50,7 @@ pub struct Simulation {
     pub has_unsampled_backlog: bool,
     /// Whether the queue is a slow peer's, and the few writes to other peers meet none.
     pub has_single_queued_link: bool,
-    /// If positive, this many clients share the writes, and one in 20 goes to a relay.
+    /// If positive, this many clients share the bytes, and a relay gets a small write every 20 ms.
     pub client_count: usize,
     /// Whether the queue is at those clients' downlinks.
     pub has_queue_at_clients: bool,
@@ -133,7 +134,7 @@ impl Simulation {
     }
 
     pub fn get_capacity(&self) -> Option<f64> {
-        Some(self.senders[0].controller.get_capacity(self.now)? as f64)
+        Some(self.senders[0].controller.get_capacity()? as f64)
     }
 
     pub fn run_for(&mut self, seconds: u32) -> Outcome {
@@ -209,11 +210,18 @@ impl Simulation {
             delay_seconds = delay_seconds.min(0.004) * self.rng.random::<f64>();
         }
         for sender in &mut self.senders {
-            if sender.charged_bytes < sender.next_probe_bytes {
+            let is_reference = self.client_count > 0
+                && self.rng.random_bool(0.05)
+                && sender.controller.claim_reference_sample(RELAY_LINK);
+            let byte_count = if is_reference {
+                0.0
+            } else if sender.charged_bytes >= sender.next_probe_bytes {
+                let previous_bytes = sender.next_probe_bytes - self.write_bytes;
+                sender.next_probe_bytes = sender.charged_bytes + self.write_bytes;
+                sender.charged_bytes - previous_bytes
+            } else {
                 continue;
-            }
-            let byte_count = sender.charged_bytes - sender.next_probe_bytes + self.write_bytes;
-            sender.next_probe_bytes = sender.charged_bytes + self.write_bytes;
+            };
             let min_rtt = self.rtt + self.rtt_spread.mul_f64(self.rng.random());
             let mut scatter_seconds = self.scatter_seconds;
             if scatter_seconds > 0.0 {
@@ -228,7 +236,7 @@ impl Simulation {
                 );
             let poll_error = STEP.mul_f64(self.rng.random());
             let link = sender.charged_bytes as usize % LINK_COUNT;
-            let is_to_client = self.client_count > 0 && self.rng.random_bool(0.95);
+            let is_to_client = self.client_count > 0 && !is_reference;
             let is_queued = (!self.has_single_queued_link || link > 0)
                 && (!self.has_queue_at_clients || is_to_client);
             let sample = DelaySample {
@@ -236,10 +244,11 @@ impl Simulation {
                     link.min(1)
                 } else if is_to_client {
                     LINK_COUNT + self.rng.random_range(0..self.client_count)
+                } else if is_reference {
+                    RELAY_LINK
                 } else {
                     link
                 },
-                is_to_client,
                 sent_at: self.now,
                 charged_bytes: sender.charged_bytes as u64,
                 byte_count: byte_count as u64,

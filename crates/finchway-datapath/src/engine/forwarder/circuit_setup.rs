@@ -331,9 +331,6 @@ impl Forwarder {
             context
                 .scheduler
                 .assign_link_client(flow, control_flow, context.now);
-            context
-                .egress
-                .mark_client_link(links[link_key].socket_index);
         }
         context.effects.push_back(Effect::CircuitRequested {
             link: link_key,

@@ -174,6 +174,9 @@ impl Sessions {
         if byte_count == 0 {
             return false;
         }
+        if let Some(socket) = connection.io.get_socket().filter(|_| input.is_paced()) {
+            context.ingress.check_server_loss(key, socket, context.now);
+        }
         let source =
             match context
                 .ingress

@@ -334,9 +334,7 @@ fn two_peers_with_a_false_delay_and_larger_shares_slow_no_peer_that_starts_later
     }
 }
 
-/// Known issue: remove `should_panic` and the README's row once this test no longer panics.
 #[test]
-#[should_panic(expected = "known issue: false delay holds the limit")]
 fn two_peers_with_a_false_delay_slow_no_peer_with_jitter() {
     let mut model = DownlinkModel::new(RATE, &[0.2, 0.2, 0.0]);
     model.run_seconds(2);
@@ -348,7 +346,7 @@ fn two_peers_with_a_false_delay_slow_no_peer_with_jitter() {
     let fraction = measure_steady_state(&mut model).fractions[2];
     assert!(
         fraction > 0.49,
-        "known issue: false delay holds the limit, at a fraction of {fraction}"
+        "false delay holds the limit, at a fraction of {fraction}"
     );
 }
 
@@ -372,9 +370,25 @@ fn a_peer_that_hides_its_delay_causes_no_long_queue() {
     assert_short_queue_beside_hidden_delay(2, Demand::MAX);
 }
 
-/// Known issue: remove `should_panic` and the README's row once this test no longer panics.
 #[test]
-#[should_panic(expected = "a hidden queue")]
 fn a_peer_that_hides_its_delay_beside_new_transfers_causes_no_long_queue() {
     assert_short_queue_beside_hidden_delay(6, Demand::NEW_BACKLOG);
+}
+
+#[test]
+fn links_with_jitter_keep_their_weights_on_an_honest_line() {
+    for has_queue_per_flow in [false, true] {
+        let mut model = DownlinkModel::new(RATE, &[0.9; 3]);
+        model.has_queue_per_flow = has_queue_per_flow;
+        model.peers[0].demand = Demand::NEW_BACKLOG;
+        for (peer, jitter_ms) in model.peers.iter_mut().zip([0, 10, 20]) {
+            peer.jitter = Duration::from_millis(jitter_ms);
+        }
+        model.run_seconds(10);
+        let result = model.run_seconds(40);
+        assert!(
+            result.fractions.iter().all(|&fraction| fraction > 0.14),
+            "{result:?}"
+        );
+    }
 }
