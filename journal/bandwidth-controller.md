@@ -90,3 +90,13 @@ Three further seeds with 20 s of load, before and after both changes:
 | `symmetric-slow-exit` | 14.4, 20.8, 21.6 to 15.4, 25.9, 24.4 | 6.9-7.1 to 6.8-7.2 |
 
 A slow exit probably pays 1 to 5 ms, as it did with the prototype: beside chat, it now probes its line, and each probe ends in a short queue. We accept that for a limit that can rise.
+
+## The default of `worker_threads`
+
+| Option | Verdict |
+|---|---|
+| One worker for each core | Rejected. With 16 workers, 15 of 16 cells cross threads, and a home relay would pay for that |
+| Start all threads, and give links to as many as the rate needs | Not built. Idle workers still have timers and buffers, and links never move |
+| **One worker for each 1.1 Gbit/s of the saved rates, chosen at the start** | Chosen. A relay of up to 1 Gbit/s is unchanged |
+
+A first start has no saved rates, and so one worker. A relay's own test reads at most 1.25 Gbit/s, so a faster line gets two workers at its second start, and more only after a higher rate has been saved.

@@ -212,9 +212,10 @@ impl Relay {
 
     /// Applies `settings` to new circuits and streams, or changes nothing if it fails.
     ///
-    /// `listen` and `directory` need a restart.
-    pub fn reload(&self, settings: RelaySettings) -> Result<(), DaemonError> {
+    /// `listen`, `directory` and `worker_threads` need a restart.
+    pub fn reload(&self, mut settings: RelaySettings) -> Result<(), DaemonError> {
         let state = &self.0;
+        settings.data_path.worker_threads = state.settings.read().data_path.worker_threads;
         settings.check_new_source_addresses(&state.settings.read())?;
         let exit = Exit::from_settings(&settings, &state.exit_host)?;
         enable_window_withdrawal(&state.server, &settings)?;

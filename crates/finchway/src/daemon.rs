@@ -6,6 +6,7 @@ mod client_group;
 mod kinds;
 mod services;
 mod upgrade;
+mod worker_count;
 
 use std::{
     env, io,
@@ -82,6 +83,11 @@ pub trait Daemon: Sized + Send + Sync + 'static {
         registry: &mut Registry,
     ) -> Result<Self>;
 
+    /// Sets the default of `worker_threads` in `settings`, and returns it.
+    fn choose_worker_threads(_settings: &mut Settings<Self>, _data_directory: &Path) -> usize {
+        1
+    }
+
     fn is_ready(&self) -> bool;
 
     fn get_details(&self) -> StatusDetails;
@@ -154,8 +160,10 @@ fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) ->
         None => start_daemon(settings, data_directory, registry).await,
     };
     start_log_thread()?;
-    let (config, settings) = Config::load(config_path)?;
-    let runtime = create_runtime(config.data_path.worker_threads)?;
+    let (config, mut settings) = Config::load(config_path)?;
+    let worker_threads = (config.data_path.worker_threads)
+        .unwrap_or_else(|| D::choose_worker_threads(&mut settings, &config.common.data_directory));
+    let runtime = create_runtime(worker_threads)?;
     // Its timer would nearly double the wake-ups of an idle client.
     if D::Config::KIND != NodeKind::Client {
         runtime.spawn(huge_pages::follow_load());
@@ -210,7 +218,7 @@ fn listen_for_hangups() -> io::Result<Signal> {
 }
 
 /// The runtime does handshakes, DNS and directory work but never carries cells, so the main thread
-/// is enough unless the operator has asked for more.
+/// is enough for a daemon with one worker.
 fn create_runtime(worker_threads: usize) -> io::Result<Runtime> {
     let mut builder = match worker_threads {
         1 => runtime::Builder::new_current_thread(),

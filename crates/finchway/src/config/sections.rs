@@ -108,7 +108,7 @@ pub fn read_data_directory(config_path: &Path) -> Result<PathBuf, ConfigError> {
 pub struct DataPathConfig {
     bandwidth_rate: Option<Rate>,
     max_queue_memory: Size,
-    pub worker_threads: usize,
+    pub worker_threads: Option<usize>,
     scheduler: SchedulerKind,
     history_file: Option<PathBuf>,
 }
@@ -119,7 +119,7 @@ impl Default for DataPathConfig {
         Self {
             bandwidth_rate: None,
             max_queue_memory: Size(settings.max_queue_memory),
-            worker_threads: settings.worker_threads,
+            worker_threads: None,
             scheduler: settings.scheduler,
             history_file: None,
         }
@@ -141,11 +141,10 @@ impl DataPathConfig {
             Some(config.max_queue_memory),
             MIN_QUEUE_MEMORY,
         )?;
-        if !(1..=MAX_WORKER_THREADS).contains(&config.worker_threads) {
-            let cause = format!(
-                "expected 1 to {MAX_WORKER_THREADS}, found {}",
-                config.worker_threads
-            );
+        if let Some(count) = config.worker_threads
+            && !(1..=MAX_WORKER_THREADS).contains(&count)
+        {
+            let cause = format!("expected 1 to {MAX_WORKER_THREADS}, found {count}");
             return Err(file.reject_key("worker_threads", cause));
         }
         if config.history_file.is_some() && !is_testing_network {
@@ -161,7 +160,7 @@ impl DataPathConfig {
             scheduler: self.scheduler,
             bandwidth_rate: self.bandwidth_rate.map(Rate::as_bytes_per_second),
             max_queue_memory: self.max_queue_memory.as_bytes(),
-            worker_threads: self.worker_threads,
+            worker_threads: self.worker_threads.unwrap_or(1),
             history_file: self.history_file.clone(),
             ..Default::default()
         }

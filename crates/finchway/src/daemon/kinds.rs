@@ -1,15 +1,15 @@
 //! Adapts each crate's daemon type to [`Daemon`].
 
-use std::{io, os::fd::RawFd, sync::Arc};
+use std::{io, os::fd::RawFd, path::Path, sync::Arc, thread};
 
 use anyhow::Result;
 use finchway_directory::{Authority, DirectoryHandle};
-use finchway_relay::{Endpoint, Relay};
+use finchway_relay::{Endpoint, Relay, load_line_rates};
 use finchway_storage::DataDirectory;
 use finchway_transport::handover::InheritedState;
 use prometheus_client::registry::Registry;
 
-use super::{Daemon, Settings};
+use super::{Daemon, Settings, worker_count::compute_worker_count};
 use crate::{
     config::{AuthorityConfig, EndpointConfig, RelayConfig},
     status::StatusDetails,
@@ -66,6 +66,19 @@ macro_rules! forward_all_methods {
 impl Daemon for Relay {
     type Config = RelayConfig;
     forward_all_methods!(Relay);
+
+    fn choose_worker_threads(settings: &mut Settings<Self>, data_directory: &Path) -> usize {
+        // The links of a network on one host do not cross the line.
+        let mut addresses = settings.listen.iter().chain(&settings.advertised_addresses);
+        if addresses.all(|address| address.ip().is_loopback()) {
+            return 1;
+        }
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
+        let (rates, data_path) = (load_line_rates(data_directory), &mut settings.data_path);
+        data_path.worker_threads =
+            compute_worker_count(rates, data_path.bandwidth_rate, core_count);
+        data_path.worker_threads
+    }
 
     fn save_state(&self) {
         Relay::save_state(self);

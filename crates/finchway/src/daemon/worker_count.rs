@@ -1,0 +1,51 @@
+//! The default of a relay's `worker_threads`. See `journal/bandwidth-controller.md`.
+
+use finchway_directory::LineRates;
+
+/// One worker relays 1 Gbit/s on under a core. The margin keeps a line of that rate at one worker.
+const BYTES_PER_SECOND_PER_WORKER: u64 = 137_500_000;
+
+/// Returns the workers for the saved `rates` of a line. A relay forwards no more than its slower
+/// direction or its `bandwidth_rate` allows.
+pub fn compute_worker_count(
+    rates: Option<LineRates>,
+    bandwidth_rate: Option<u64>,
+    core_count: usize,
+) -> usize {
+    let line_rate = rates.map_or(0, |rates| rates.uplink.rate.min(rates.downlink.rate));
+    let rate = line_rate.min(bandwidth_rate.unwrap_or(u64::MAX));
+    (rate.div_ceil(BYTES_PER_SECOND_PER_WORKER) as usize).clamp(1, core_count)
+}
+
+#[cfg(test)]
+mod tests {
+    use finchway_scheduler::TestedRate;
+
+    use super::*;
+
+    #[test]
+    fn worker_count_follows_the_slower_direction_up_to_the_core_count() {
+        const MBIT: u64 = 125_000;
+
+        assert_eq!(compute_worker_count(None, None, 32), 1);
+        for (line_mbit, ceiling_mbit, core_count, expected_count) in [
+            ([20, 100], None, 32, 1),
+            ([1000, 1000], None, 32, 1),
+            ([1000, 10_000], None, 32, 1),
+            ([2500, 2500], None, 32, 3),
+            ([10_000, 10_000], None, 4, 4),
+            ([10_000, 10_000], Some(500), 32, 1),
+        ] {
+            let [uplink, downlink] = line_mbit.map(|mbit| TestedRate {
+                rate: mbit * MBIT,
+                is_saturated: true,
+            });
+            let rates = Some(LineRates { uplink, downlink });
+            let ceiling = ceiling_mbit.map(|mbit| mbit * MBIT);
+            assert_eq!(
+                compute_worker_count(rates, ceiling, core_count),
+                expected_count
+            );
+        }
+    }
+}
