@@ -79,3 +79,27 @@ The bound of eight links is kept for two reasons. A line that falls behind fq_co
 1. Traffic far below the rate has a write timed every 20 ms.
 2. A pause sends at most 30% of the *traffic*. At 9% of the old rate it had withheld nothing.
 3. The queue model also fits a line that never idles. With only 1 and 2, the pause showed as a dip in a standing delay, which no queue that starts empty explains, and the estimate stayed at 100 Mbit/s.
+
+## Real daemons
+
+Virtual time, with one value for each seed. The first two rows need the relay's test of its line: without a known rate, a guard that has only ever served slow clients has no faster rate to return to.
+
+| Excess p99, ms | Before | The classifier alone | And a tested line |
+|---|---|---|---|
+| `slow-clients`, one worker | 197, 198 | 1.0 in three runs | 1.0 in five |
+| The same with 16 workers, Linux 6.1 | 56 to 236, on 6.12 | 26, 199 | 1.0 in four |
+| `link-identity:four`, Linux 6.1 | Up to 79 | 1.0, 128, with 16 workers | 1.0 in eight |
+
+The cost on slow lines, with 15 s of load on Linux 6.12. Each cell has the excess p99 in ms, and the median Mbit/s.
+
+| Scenario | Before | After |
+|---|---|---|
+| `symmetric-10` | 19.3, 20.2; 7.03 | 20.0, 21.8; 6.85 |
+| `many-links` | 15.7, 16.6; 8.88 | 16.1, 17.3; 8.94 |
+| `many-links:fq_codel` | 22.1, 26.8; 8.71 | 24.5, 24.5; 8.69 |
+| `symmetric-uploads` | 8.1, 9.3; 9.10 | 8.4, 10.3; 8.92 |
+| `rate-collapse` behind fq_codel, with 30 s | 187, 203; 24.1 | 188, 296; 24.9 |
+| `distant-links`, with 40 s | 123 to 158 in four; 2.94 | 126 to 168; 2.91 |
+
+Two seeds cannot show whether the 2% of goodput on two of the symmetric lines is real. It took `symmetric-uploads` from 91% and 90% of its uplink to 90% and 88%.
+We first blamed the classifier for `distant-links`, which had 82 to 106 ms a few commits earlier. A build of the parent commit showed that the rise was older.

@@ -30,3 +30,7 @@ six minutes with 16 workers, `distant-links` and `shared-transfers`, and P4 of `
 We made P3 of `link-identity:four` a required check too early: a few runs had added 1 ms, and one 33 ms. CI then failed with 74 ms on Linux 6.1.
 With eight seeds on each of three kernels, four workers added over 50 ms once (79 ms, on 6.1) and 26 ms once; the median was 1 ms. One worker added at most 9.5 ms.
 So the fix removed the usual case, which added 88 to 180 ms, but a second cause remains. It has not been traced. The check is an expected failure again, with its limit unchanged.
+
+**The cause was not the workers.** A trace showed the guard's estimate at the slow client's 1 Mbit/s, and chat waiting for the pacer during its drains; one worker added 28 ms too.
+With [the classifier](../bottleneck-classifier.md) and a tested line, `link-identity:four` and `slow-clients` added 1.0 ms in all 16 runs on Linux 6.1, half of them with 16 workers in every daemon.
+`home-relay` with 16 workers had gaps of 0.46 and 0.47 s in two shortened runs; the earlier 0.9 s did not recur, and was not traced.
