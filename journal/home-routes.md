@@ -62,3 +62,9 @@ So for 2 s after a return, the download had no usable standby. They count now, u
 
 In the first 24 s of `failover`, the longest gaps were then 517 and 569 ms. Both were transfers that had returned 1.1 s before the next fault, with the gaps of a crowded route. That misses the scenario's target of 500 ms,
 which earlier versions also missed in single runs, with 567 and 605 ms. The whole scenario carried 26.0 Mbit/s in one run.
+
+## Sessions
+
+We had reasoned that a move gains a chat nothing. In [random networks](random-faults.md) it does: after the near guard of seed 17 was cut off for 7 s, the chats stayed on the distant one, and their median went from 144 to 231 ms for good.
+A former primary takes its streams back if it is shorter, but a teardown leaves none. So the group remembers its first route's round trip, and any stream returns if its present route is over 5 ms longer.
+Returning every stream would double the moves after an outage for no gain. A relay that delays a stream can send it only back to where it started. This change was not measured alone.

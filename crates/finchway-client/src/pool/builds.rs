@@ -57,9 +57,9 @@ pub fn plan_next_build(state: &mut State) -> bool {
     true
 }
 
-/// Moves a long transfer to the route on which it started, and builds that circuit if necessary.
+/// Moves a group's streams to the route on which they started, and builds that circuit if necessary.
 pub fn return_to_home_route(state: &mut State, id: GroupId) {
-    if !state.groups[id].may_return_home() {
+    if !state.groups[id].may_return_home() || !state.groups[id].benefits_from_return() {
         return;
     }
     state.groups[id].circuits.start_return(state.now);
@@ -78,7 +78,7 @@ pub fn return_to_home_route(state: &mut State, id: GroupId) {
         request.required_route = Some(route);
         let selection = (state.policy).select_route(&mut state.paths[group.path_id], &request, now);
         if let Some(route) = selection.route {
-            // A relay that is full refuses this priority, and the transfer stays where it is.
+            // A relay that is full refuses this priority, and the streams stay where they are.
             start_build(state, id, route, Priority::Open);
         }
     }

@@ -115,8 +115,8 @@ impl CircuitSet {
     /// Forgets the routes and standbys of the group's previous streams.
     pub fn reset_history(&mut self) {
         self.has_had_standby = self.standby.is_some();
-        self.home_route =
-            (self.primary.as_ref()).map(|primary| HomeRoute::new(primary.route.clone()));
+        self.home_route = (self.primary.as_ref())
+            .map(|primary| HomeRoute::new(primary.route.clone(), primary.round_trip));
     }
 
     /// Returns the earliest time for another build, if the set has two circuits that share only
@@ -162,6 +162,13 @@ impl CircuitSet {
         }
     }
 
+    /// Returns whether the home route had a clearly shorter round trip than the primary has.
+    pub fn has_shorter_home_route(&self) -> bool {
+        let home = self.home_route.as_ref().and_then(HomeRoute::get_round_trip);
+        let current = self.primary.as_ref().and_then(|primary| primary.round_trip);
+        (home.zip(current)).is_some_and(|(home, current)| home + MIN_RETURN_GAIN < current)
+    }
+
     /// Returns the route to which the streams are returning, if no circuit has it.
     pub fn get_missing_return_route(&self) -> Option<&Route> {
         let route = self.home_route.as_ref()?.get_return_route()?;
@@ -204,8 +211,12 @@ impl CircuitSet {
     }
 
     pub fn record_round_trip(&mut self, id: CircuitId, round_trip: Duration) {
-        if let Some(circuit) = self.iter_mut().find(|circuit| circuit.id == id) {
+        let mut circuits = self.primary.iter_mut().chain(&mut self.standby);
+        if let Some(circuit) = circuits.find(|circuit| circuit.id == id) {
             circuit.round_trip = Some(round_trip);
+            if let Some(home_route) = &mut self.home_route {
+                home_route.record_round_trip(&circuit.route, round_trip);
+            }
         }
     }
 
@@ -307,8 +318,8 @@ impl CircuitSet {
             }
         }
         let primary = self.primary.insert(circuits.remove(0));
-        let home_route =
-            (self.home_route).get_or_insert_with(|| HomeRoute::new(primary.route.clone()));
+        let home_route = (self.home_route)
+            .get_or_insert_with(|| HomeRoute::new(primary.route.clone(), primary.round_trip));
         if primary.is_healthy() && home_route.record_primary(&primary.route, now) {
             // Only a stall reverses this move. The previous circuit is healthy, and would win any race.
             self.move_deadline = None;

@@ -218,9 +218,14 @@ impl Group {
         }
     }
 
-    /// Returns whether the group carries a long transfer on a healthy circuit.
+    /// Returns whether the group has streams on a healthy circuit.
     pub fn may_return_home(&self) -> bool {
-        self.kind == GroupKind::Bulk && self.has_streams() && self.circuits.has_healthy_primary()
+        self.has_streams() && self.circuits.has_healthy_primary()
+    }
+
+    /// Returns whether the group carries a long transfer, or has left a shorter route.
+    pub fn benefits_from_return(&self) -> bool {
+        self.kind == GroupKind::Bulk || self.circuits.has_shorter_home_route()
     }
 
     /// A new standby has to improve on the current one, and any circuit has to differ from those

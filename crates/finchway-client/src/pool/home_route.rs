@@ -1,8 +1,8 @@
-//! The route on which a group's streams started, and when a long transfer returns to it.
+//! The route on which a group's streams started, and when they return to it.
 //!
 //! A fault moves all transfers to the relays that still work, where they would stay and share
 //! less bandwidth. Returning restores their spread without measuring a route, so no relay can steer
-//! it. See `journal/home-routes.md`.
+//! it. Other streams return only if their new route is longer. See `journal/home-routes.md`.
 
 use std::{
     mem,
@@ -27,6 +27,8 @@ pub struct HomeRoute {
     state: HomeState,
     /// When the latest outage began.
     failed_at: Option<Instant>,
+    /// The shortest that any circuit over the route has had.
+    round_trip: Option<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,11 +44,22 @@ enum HomeState {
 }
 
 impl HomeRoute {
-    pub fn new(route: Route) -> Self {
+    pub fn new(route: Route, round_trip: Option<Duration>) -> Self {
         Self {
             route,
             state: HomeState::Intact { returned_at: None },
             failed_at: None,
+            round_trip,
+        }
+    }
+
+    pub fn get_round_trip(&self) -> Option<Duration> {
+        self.round_trip
+    }
+
+    pub fn record_round_trip(&mut self, route: &Route, round_trip: Duration) {
+        if self.route.has_same_relays(route) {
+            self.round_trip = Some(self.round_trip.unwrap_or(Duration::MAX).min(round_trip));
         }
     }
 

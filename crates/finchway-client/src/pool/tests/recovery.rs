@@ -209,6 +209,24 @@ fn only_a_transfer_returns_to_its_route_after_an_outage() {
     }
 }
 
+#[test]
+fn a_session_returns_after_an_outage_only_to_a_shorter_route() {
+    for (new_round_trip_ms, expects_return) in [(180, true), (100, false)] {
+        let mut simulation = start_with_stream();
+        let create_event =
+            |milliseconds| CircuitEvent::RoundTrip(Duration::from_millis(milliseconds));
+        simulation.send_circuit_event(0, create_event(100));
+        let relays = simulation.get_relays(0);
+        simulation.fail_node(simulation.get_relay(0, HopRole::Middle), STOPPED);
+        simulation.advance_time(1.0);
+        simulation.send_circuit_event(0, create_event(new_round_trip_ms));
+        simulation.advance_time(9.0);
+        simulation.faults.clear();
+        simulation.advance_time(8.0);
+        assert_eq!(simulation.get_relays(0) == relays, expects_return);
+    }
+}
+
 /// Stalls the stream's circuit for `duration_seconds`, and returns that circuit.
 fn stall_circuit(simulation: &mut Simulation, duration_seconds: f64) -> Option<CircuitId> {
     let circuit_id = simulation.streams[0].circuit_id;
