@@ -25,6 +25,12 @@ An exit needs no frame: it sees the request, and rejects the stream. A momentary
 
 Circuits of hidden services are left out. Their roles have own limits, and a service's end does not open the streams.
 
+## A request with data
+
+An independent test found a cost that we had missed. A request can carry data, and once that has left, the stream counts as possibly delivered. When a full middle then tore the spare down, the stream waited like one
+that resumes: for 16 s in the test, and by reading for up to 15 minutes. The middle knows that it dropped the data, but a client that believed it would let any relay have a request executed twice.
+Holding the data until the exit answers would cost every request on a spare a round trip. So the stream now has a refused request's deadline, and ends in a reset.
+
 ## Capacity
 
 A client with one session holds a primary, a standby and two spares. That was 3.1 slots and is 1.3, and a tenth of the capacity is reserved for the fractions. In the admission test of an exit with 1,000 slots,

@@ -142,6 +142,11 @@ pub fn handle_event(state: &mut State, id: CircuitId, event: CircuitEvent) {
             }
 
             state.policy.record_teardown(&route, report, now);
+            if report.reason == TeardownReason::ActivationRefused {
+                for stream_id in state.list_group_streams(group_id) {
+                    state.streams[stream_id].record_refusal();
+                }
+            }
             // Only the far end itself can seal a report with its position.
             let has_far_end_stopped = report.reason == TeardownReason::Stopped
                 && report.position.map(usize::from) == Some(route.get_hop_count() - 1);

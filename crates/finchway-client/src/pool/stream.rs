@@ -57,6 +57,8 @@ pub struct Stream {
     /// Where a finished stream, which has left its group, resumes if its circuit fails.
     pub former_group: Option<(PathId, FarEnd)>,
     pub rejections: Rejections,
+    /// A full relay has torn down the circuit of the stream's first open, and it has had none since.
+    is_refused: bool,
     phase: StreamPhase,
     progress: Progress,
     /// During a move between groups, the circuit belongs to the previous group.
@@ -75,6 +77,7 @@ impl Stream {
             blocked_at: None,
             former_group: None,
             rejections: Rejections::default(),
+            is_refused: false,
             phase: StreamPhase::Routing { since: now },
             progress: Progress::Request,
             circuit_id: None,
@@ -140,6 +143,15 @@ impl Stream {
         }
     }
 
+    pub fn is_refused(&self) -> bool {
+        self.is_refused
+    }
+
+    /// Records that a relay had no room for the stream's circuit.
+    pub fn record_refusal(&mut self) {
+        self.is_refused = self.attach_count == 1 && !self.has_opened();
+    }
+
     pub fn record_early_data(&mut self) {
         self.progress = self.progress.max(Progress::EarlyData);
     }
@@ -154,6 +166,7 @@ impl Stream {
     /// Returns the previous circuit. Only `StreamTable` calls this, which counts each circuit's streams.
     pub fn attach_to(&mut self, circuit_id: CircuitId, now: Instant) -> Option<CircuitId> {
         self.attach_count += 1;
+        self.is_refused = false;
         self.phase = match self.phase {
             // Without this exit's response, a request with early data could only end in a reset.
             StreamPhase::Routing { since } => StreamPhase::Opening {

@@ -48,6 +48,10 @@ pub fn compute_deadline(state: &State, stream: &Stream) -> Result<Option<Instant
     };
     let deadline = match stream.get_phase() {
         Routing { .. } => Some(compute_routing_deadline(state, stream, group, error)),
+        // The relay may have forwarded the request's data, so this ends in a reset, but as promptly.
+        Resuming { .. } if stream.is_refused() && error.is_lack_of_capacity() => {
+            Some(compute_routing_deadline(state, stream, group, error))
+        }
         Opening { .. } if !stream.may_resume() => {
             // A name that earlier exits could not resolve probably delays this exit too.
             error = match stream.blocking_error {

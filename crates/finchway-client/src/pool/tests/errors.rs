@@ -573,6 +573,25 @@ fn withhold_confirmation(is_move: bool) -> (Simulation, usize) {
 }
 
 #[test]
+fn request_with_data_ends_within_a_second_if_full_relays_refuse_its_spare() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    simulation.advance_time(5.0);
+    simulation.answers_opens = false;
+    let index = simulation.request_stream(0, 443);
+    simulation.advance_time(0.05);
+    simulation.streams[index].is_pinned = true;
+    simulation.send_stream_event(index, StreamEvent::EarlyDataSent);
+    (simulation.faults).insert(get_identity(Role::Middle, 0), FULL);
+    let report = Report {
+        position: Some(1),
+        reason: TeardownReason::ActivationRefused,
+    };
+    simulation.send_circuit_event(index, CircuitEvent::Closed(report));
+    simulation.advance_time(0.9);
+    assert!(simulation.streams[index].is_abandoned);
+}
+
+#[test]
 fn request_with_data_outlasts_a_late_confirmation_on_a_working_circuit() {
     let (mut simulation, index) = withhold_confirmation(false);
     simulation.answers_opens = true;
