@@ -186,8 +186,8 @@ every failover, and leave attached streams running. The endpoint resets the clie
 - Later work has its own entries: [a relay that has never saturated its uplink](uplink-test.md), and
   [where a refusal waits](refusal-latency.md), which also revisits yielding.
 - On a 2 Mbit/s middle, a burst that builds all its circuits at once adds 230-290 ms to another
-  client's p99. Their first cells are low-rate traffic too, and only the number of circuits is
-  limited, not the rate at which they start.
+  client's p99. Their first cells are low-rate traffic too. Only a loaded relay
+  [limits the rate](crowds.md) at which they start.
 - `event_loop_lag` is an average, so about a quarter of a flood was still admitted by a guard that
   was stopped 90% of the time.
 

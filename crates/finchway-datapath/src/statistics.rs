@@ -51,6 +51,8 @@ pub struct Statistics {
     pub interactive_rate: f64,
     /// The same if each open channel had the mean rate of the last few seconds.
     pub sustained_interactive_rate: f64,
+    /// Bytes per second of all cells sent, over a few seconds.
+    pub relayed_rate: f64,
     pub(crate) unmetered_interactive_bytes: usize,
     pub event_loop_lag: Duration,
 }

@@ -44,6 +44,8 @@ define_code_enum! {
         UplinkTest = 9,
         /// The relay does not know the circuit's purpose.
         Unsupported = 22,
+        /// Circuits start faster than a loaded uplink can make room for them.
+        CircuitRate = 11,
     }
 }
 
@@ -51,6 +53,11 @@ impl RefusalReason {
     /// Returns whether the same request may succeed within about a second.
     pub fn is_momentary(self) -> bool {
         u8::from(self) % 2 == 1
+    }
+
+    /// Returns whether this refusal is momentary, and does not apply to a circuit that is declared a resume.
+    pub fn defers_only_new_users(self) -> bool {
+        matches!(self, Self::UplinkTest | Self::CircuitRate)
     }
 
     /// Returns whether a far end that gives this reason takes no new streams, but still admits resumes.

@@ -9,7 +9,7 @@ use finchway_protocol::{
     identity::IdentityKey,
     message::ControlMessage,
     onion::Report,
-    reason::{ExtendFailure, RefusalReason, TeardownReason},
+    reason::{ExtendFailure, TeardownReason},
 };
 use finchway_transport::{BuildError, Circuit, CircuitHealth, DataPath};
 use tokio::time::{Instant, timeout};
@@ -179,7 +179,7 @@ impl CircuitTask {
     }
 
     /// Only a refusal makes the client declare a resume, because the previous hop sees that too.
-    /// The move reserve of a hop before the far end applies to no momentary refusal but `UplinkTest`.
+    /// The move reserve of a hop before the far end applies to only some momentary refusals.
     fn should_declare_resume<T>(&self, role: HopRole, result: &Result<T, BuildError>) -> bool {
         let Err(BuildError::Failed(ExtendFailure::Refused(reason))) = result else {
             return false;
@@ -189,7 +189,7 @@ impl CircuitTask {
         match self.order.purpose {
             _ if route.has_detour() && !role.is_guard_or_middle() => false,
             CircuitPurpose::Resume => {
-                !reason.is_momentary() || *reason == RefusalReason::UplinkTest || is_far_end
+                !reason.is_momentary() || reason.defers_only_new_users() || is_far_end
             }
             // A draining far end keeps its streams, and can report their stalls only over a standby.
             CircuitPurpose::Standby => is_far_end && reason.is_draining(),

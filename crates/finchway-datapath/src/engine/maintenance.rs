@@ -39,6 +39,7 @@ pub(super) struct MaintenanceTimer {
     tick_count: usize,
     interactive_bytes: RateMeter,
     interactive_bytes_per_channel: RateMeter,
+    relayed_meter: RateMeter,
 }
 
 impl MaintenanceTimer {
@@ -52,6 +53,7 @@ impl MaintenanceTimer {
             tick_count: 0,
             interactive_bytes: RateMeter::new(Duration::from_secs(1), now),
             interactive_bytes_per_channel: RateMeter::new(Duration::from_secs(4), now),
+            relayed_meter: RateMeter::new(Duration::from_secs(4), now),
         }
     }
 }
@@ -116,8 +118,9 @@ impl Engine {
             }
         }
         let relayed_bytes = self.context.statistics.relayed_bytes;
-        self.timer.was_active =
-            mem::replace(&mut self.timer.relayed_bytes, relayed_bytes) != relayed_bytes;
+        let new_bytes = relayed_bytes - mem::replace(&mut self.timer.relayed_bytes, relayed_bytes);
+        (self.timer.relayed_meter).record_amount(new_bytes as f64, self.context.now);
+        self.timer.was_active = new_bytes > 0;
         if self.timer.was_active {
             self.timer.last_active_at = self.context.now;
         }
@@ -186,6 +189,7 @@ impl Engine {
             .interactive_bytes
             .record_amount(byte_count as f64, self.context.now);
         statistics.interactive_rate = self.timer.interactive_bytes.get_rate(self.context.now);
+        statistics.relayed_rate = self.timer.relayed_meter.get_rate(self.context.now);
         let channel_count = self.forwarder.len().max(1) as f64;
         let meter = &mut self.timer.interactive_bytes_per_channel;
         meter.record_amount(byte_count as f64 / channel_count, self.context.now);

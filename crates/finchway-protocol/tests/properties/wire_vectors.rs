@@ -322,7 +322,7 @@ fn reasons_and_purposes_keep_their_codes() {
         join_codes::<RefusalReason>(u8::from),
         "0:MaxCircuits 1:HandshakeBacklog 2:Bandwidth 3:EventLoopLag 4:InteractiveLoad \
          5:ConnectionRate 6:Memory 7:InteractiveBurst 8:Descriptors 9:UplinkTest 10:PeerShare \
-         12:Quota 14:ShuttingDown 16:Role 18:Handshake 20:Streams 22:Unsupported"
+         11:CircuitRate 12:Quota 14:ShuttingDown 16:Role 18:Handshake 20:Streams 22:Unsupported"
     );
     assert_eq!(
         join_codes(|reason: TeardownReason| reason as u8),

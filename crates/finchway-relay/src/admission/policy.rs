@@ -10,7 +10,7 @@ use finchway_scheduler::priority::MAX_LOW_RATE_PERCENT;
 
 use super::{
     capacity::{Capacity, Limit},
-    ledger::Usage,
+    ledger::{MAX_BURST_DURATION, START_DURATION, Usage},
     pool::{Holder, PoolUsage, TENTH_WEIGHT, UNIT_WEIGHT},
 };
 
@@ -36,6 +36,15 @@ const SPARE_RESUME_ATTEMPTS: usize = 128;
 const STANDBY_RESERVE_PERCENT: usize = 10;
 /// The same for streams that move, because their old circuits count until they are torn down.
 const MOVE_RESERVE_PERCENT: usize = 50;
+
+/// On a full uplink, the circuits that are starting may be this share of the capacity. Each causes about
+/// 10 kB of low-rate traffic in its first second, and bulk gives way only after a round trip or more.
+/// The share is divided by the square of the uplink's use, so a node that is mostly idle admits any burst.
+const STARTING_SHARE: f64 = 0.05;
+/// A page that opens this many circuits waits at no node.
+const MIN_STARTING_COUNT: usize = 6;
+/// The limit on low-rate traffic in a lasting burst, whose latest circuits the measured load does not include yet.
+const BURST_LOW_RATE_PERCENT: u64 = 50;
 
 /// A cell waits for about one event loop iteration to be read and for another to be written.
 const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(25);
@@ -108,6 +117,18 @@ impl RequestClass {
         Self::IncomingConnection { max_per_holder }
     }
 
+    /// Returns the node's role if this is a new user's circuit, whose start is paced. Standbys and moves
+    /// follow admitted streams, and a far end could refuse a spare only by rejecting its stream.
+    pub fn get_paced_role(self) -> Option<HopRole> {
+        match self {
+            Self::Circuit(request) => (request.purpose == CircuitPurpose::Normal
+                && !request.is_loopback)
+                .then_some(request.role),
+            Self::Readmission { role } => role.is_guard_or_middle().then_some(role),
+            _ => None,
+        }
+    }
+
     /// Returns whether this asks a guard or middle for a slot for moving streams, which it cannot verify.
     pub fn is_unverified_move(self) -> bool {
         match self {
@@ -133,6 +154,8 @@ pub enum RefusalScope {
     Slot,
     /// A stream lacks something that it needs in order to connect, and that pending connects release.
     Connect,
+    /// A burst of new users, and not only the requester, has to wait.
+    Pace,
     Other,
 }
 
@@ -302,7 +325,7 @@ fn decide_circuit(
     if may_wait && capacity.requires_uplink_test(circuit_count) {
         return Err(RefusalReason::UplinkTest.into());
     }
-    Ok(())
+    check_pace(capacity, usage, class)
 }
 
 fn decide_readmission(capacity: &Capacity, usage: &Usage, role: HopRole) -> Result<(), Refusal> {
@@ -320,7 +343,42 @@ fn decide_readmission(capacity: &Capacity, usage: &Usage, role: HopRole) -> Resu
         check_slot(capacity, usage, class)?;
     }
     let limit = compute_class_limit(capacity, usage, class);
-    Ok((usage.circuits).check_room(UNIT_WEIGHT, limit, limit.count)?)
+    (usage.circuits).check_room(UNIT_WEIGHT, limit, limit.count)?;
+    check_pace(capacity, usage, class)
+}
+
+/// Admits a crowd gradually, so that the measured load can stop it. See `journal/crowds.md`.
+fn check_pace(capacity: &Capacity, usage: &Usage, class: RequestClass) -> Result<(), Refusal> {
+    let (Some(role), Some(uplink_rate)) = (class.get_paced_role(), capacity.uplink_rate) else {
+        return Ok(());
+    };
+    let is_crowd = usage.burst_duration >= MAX_BURST_DURATION;
+    if usage.burst_duration >= START_DURATION
+        && usage.load.interactive_rate > uplink_rate / 100 * BURST_LOW_RATE_PERCENT
+    {
+        // This does not prolong a crowd, or a few waiting clients could keep the lower limit for good.
+        return Err(match is_crowd {
+            true => RefusalReason::InteractiveLoad.into(),
+            false => RefusalScope::Pace.to_refusal(RefusalReason::CircuitRate),
+        });
+    }
+    let utilization = (usage.load.relayed_rate as f64 / uplink_rate as f64).min(1.0);
+    let max_count =
+        (capacity.compute_flow_count() as f64 * STARTING_SHARE / utilization.powi(2)) as usize;
+    let limit = Limit::new(
+        max_count.max(MIN_STARTING_COUNT),
+        RefusalReason::CircuitRate,
+    );
+    if (usage.starting_circuits.ignore_holder().check_unit(limit)).is_err() {
+        return Err(RefusalScope::Pace.to_refusal(match is_crowd {
+            true => RefusalReason::InteractiveLoad,
+            false => limit.reason,
+        }));
+    }
+    if role == HopRole::Guard {
+        (usage.starting_circuits.check_unit(limit)).map_err(|_| limit.reason)?;
+    }
+    Ok(())
 }
 
 fn decide_stream(capacity: &Capacity, usage: &Usage) -> Result<(), Refusal> {

@@ -46,7 +46,7 @@ const MAX_CONCURRENT_HANDSHAKES: usize = 250;
 const LINK_ACCEPT_DELAY: Duration = Duration::from_millis(500);
 
 /// A client repeats any request that was refused momentarily. Peers repeat only these.
-const UPLINK_TEST_RETRY_DELAY: Duration = Duration::from_millis(100);
+const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// All emulated peers of a scenario.
 pub struct Peers {
@@ -176,8 +176,11 @@ impl Peers {
             )
             .await
             {
-                Err(error) if error.downcast_ref() == Some(&RefusalReason::UplinkTest) => {
-                    tokio::time::sleep(UPLINK_TEST_RETRY_DELAY).await;
+                Err(error)
+                    if (error.downcast_ref().copied())
+                        .is_some_and(RefusalReason::defers_only_new_users) =>
+                {
+                    tokio::time::sleep(REFUSAL_RETRY_DELAY).await;
                 }
                 result => break result?,
             }

@@ -8,7 +8,7 @@ use super::*;
 use crate::admission::{
     Lease, Pool,
     capacity::UPLINK_RATE_PER_CIRCUIT,
-    ledger::{LOST_SLOT_DURATION, Ledger},
+    ledger::{CROWD_HOLD_DURATION, LOST_SLOT_DURATION, Ledger},
 };
 
 /// An exit with the default limits, whose load and time the test sets.
@@ -129,6 +129,95 @@ fn spares_leave_an_exit_room_for_over_twice_as_many_clients() {
         client_count
     };
     assert_eq!([UNIT_WEIGHT, TENTH_WEIGHT].map(count_clients), [334, 846]);
+}
+
+/// Returns a node with room for 1,000 circuits, whose cells take `percent` of its uplink.
+fn create_loaded_node(percent: u64) -> Node {
+    let mut node = Node::new();
+    node.capacity.uplink_rate = Some(1000 * UPLINK_RATE_PER_CIRCUIT);
+    node.load.relayed_rate = 10 * percent * UPLINK_RATE_PER_CIRCUIT;
+    node
+}
+
+/// Returns how many of 500 simultaneous requests from different peers `node` admits.
+fn count_admissions(node: &mut Node, class: RequestClass) -> usize {
+    (0..500)
+        .filter(|_| node.find_refusal(class).is_none())
+        .count()
+}
+
+#[test]
+fn a_loaded_node_paces_only_new_users() {
+    let new_user = create_circuit_class(Normal, HopRole::Middle);
+    assert_eq!(count_admissions(&mut create_loaded_node(25), new_user), 500);
+    assert_eq!(count_admissions(&mut create_loaded_node(50), new_user), 200);
+    let mut node = create_loaded_node(100);
+    assert_eq!(count_admissions(&mut node, new_user), 50);
+    assert_eq!(node.find_refusal(new_user), Some(CircuitRate));
+    for purpose in [Standby, Resume] {
+        assert_eq!(node.find_circuit_refusal(purpose), None);
+    }
+    let spare = node.ledger.circuits.create_lease(None, TENTH_WEIGHT);
+    let usage = node
+        .ledger
+        .get_usage(node.load, spare.get_holder(), node.now);
+    let decide =
+        |role| decide_admission(&node.capacity, &usage, RequestClass::Readmission { role });
+    assert!(decide(HopRole::Middle).is_err() && decide(HopRole::Exit).is_ok());
+    node.now += START_DURATION;
+    assert_eq!(count_admissions(&mut node, new_user), 50);
+}
+
+/// Sends a burst every half second for `duration`, and returns the answer to one more request.
+fn send_bursts(node: &mut Node, duration: Duration) -> Option<RefusalReason> {
+    let end_time = node.now + duration;
+    while node.now < end_time {
+        node.now += START_DURATION / 2;
+        count_admissions(node, create_circuit_class(Normal, HopRole::Middle));
+    }
+    node.find_circuit_refusal(Normal)
+}
+
+#[test]
+fn a_burst_gets_momentary_refusals_and_a_crowd_final_ones() {
+    let mut node = create_loaded_node(100);
+    for _ in 0..3 {
+        assert_eq!(
+            send_bursts(&mut node, MAX_BURST_DURATION),
+            Some(CircuitRate)
+        );
+        node.now += START_DURATION;
+    }
+    let reason = send_bursts(&mut node, 2 * MAX_BURST_DURATION);
+    assert_eq!(reason, Some(InteractiveLoad));
+    node.now += START_DURATION;
+    assert_eq!(node.find_circuit_refusal(Normal), None);
+}
+
+#[test]
+fn a_crowd_is_refused_at_a_lower_load_until_it_has_ended() {
+    let mut node = create_loaded_node(100);
+    node.set_interactive_rate(600 * UPLINK_RATE_PER_CIRCUIT);
+    send_bursts(&mut node, MAX_BURST_DURATION + START_DURATION / 2);
+    node.now += CROWD_HOLD_DURATION - START_DURATION;
+    assert_eq!(node.find_circuit_refusal(Normal), Some(InteractiveLoad));
+    node.now += START_DURATION;
+    assert_eq!(node.find_circuit_refusal(Normal), None);
+}
+
+#[test]
+fn one_client_takes_not_all_starts_of_a_guard() {
+    let (mut node, client) = (create_loaded_node(100), Some(Holder::create_unique()));
+    node.set_interactive_rate(600 * UPLINK_RATE_PER_CIRCUIT);
+    let class = create_circuit_class(Normal, HopRole::Guard);
+    let admissions = (0..500).filter(|_| {
+        let usage = node.ledger.get_usage(node.load, client, node.now);
+        let decision = decide_admission(&node.capacity, &usage, class);
+        (node.ledger).record_decision(&node.capacity, &usage, class, decision, node.now);
+        decision.is_ok()
+    });
+    assert_eq!(admissions.count(), 43);
+    assert_eq!(node.find_refusal(class), None);
 }
 
 #[test]
