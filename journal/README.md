@@ -79,6 +79,8 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 
 - [retry-budget](retry-budget.md): Backing off repairs, so that a shared line recovers.
 - [home-routes](home-routes.md): Returning transfers to their routes after an outage.
+- [crowds](crowds.md): Pacing new circuits at a loaded relay, and telling a crowd from a burst that fits.
+- [random-faults](random-faults.md): Measuring recovery on random networks, the lasting failures that they showed, and every feedback loop.
 - [unused-circuits](unused-circuits.md): Counting spare and idle circuits as a tenth, and admitting their next stream.
 - [former-primaries](former-primaries.md): Freeing the slots of a circuit that its streams have left.
 - [address-changes](address-changes.md): Learning of a new address from netlink.

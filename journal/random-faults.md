@@ -1,0 +1,57 @@
+# Recovery on random networks
+
+## Problem
+
+Four failures that outlasted their trigger had been found by hand, each in a scenario written for it. We wanted to find the next ones without guessing them.
+
+`finchway testnet sweep random-fault` draws five to eight relays of 2 to 5 Mbit/s with unequal delays and queues, four to eight clients, and one trigger of 0.5 to 10 s on a random subset of the nodes:
+delay, loss, a slow line, a kill, a pause, a cut in either or both directions, or a crowd. The target is recovery within 10 s. Slow lines keep a run at about half a minute of CPU time.
+It has no hidden services, which need a dozen relays, and kills no exit or client, whose flows would simply end.
+
+## A measure that noise does not fail
+
+The p99 counted as recovered once under 1% of the later exchanges exceeded the earlier p99 by 10 ms. In `transient-faults` the earlier value was the third largest of 220 chat exchanges, and the largest of six fetches.
+Without any fault, the slowest chat exchange of each 2 s varied from 121 to 218 ms. The earlier period also included the start of the load, whose delays of up to 0.7 s lowered the bar.
+
+| Option | Verdict |
+|---|---|
+| A wider margin | Not built. It would hide a real 20 ms in a large run, and still fail a small one |
+| More exchanges | Only for the fetches. A p99 within 10 ms needs thousands, which change the load and cost CPU time |
+| **Keep the rule, and require that the excess is significant** | If nothing has changed, all orders of the earlier and later samples are equally likely. That gives the probability of any number of slow exchanges, whatever their distribution |
+
+The level is 0.001, over every span of at least 5 s, and the earlier period omits the first 5 s of load. On synthetic delays with an exponential tail of 20 ms, at most 1 of 200 unchanged runs fails, at 1, 20 and 200 exchanges a second.
+At those rates, it times an added 170, 100 and 80 ms in at least 90 of 100 runs. **Smaller changes can pass unseen in a small run.** Real delays come in clusters, which the test ignores, so it errs toward a failure.
+
+We had suspected that noise was the whole reason why the p99 recovered in only 3 of 11 cases. It was not: in six of six traced runs, fetches took 390 ms instead of 225 until the end, because the backoff withheld spares for 32 s.
+
+## Lasting failures
+
+| Failure | Seen in | Change |
+|---|---|---|
+| No spares long after the fault | 3 of the first 12 seeds | The backoff ends after timely builds; see [retry-budget](retry-budget.md) |
+| Transfers stay on a slower route after a fault that was too short for a teardown | 8 of the first 44 | They [return](home-routes.md) after a stall too |
+| Sessions stay on a longer route | 1 of 44 | They [return](home-routes.md#sessions) if the first one was shorter |
+| A crowd waits at its clients, and later users wait behind it | 1 of the next 24 | [Final refusals](crowds.md#wrong-first-versions). Our own pacing had caused it |
+| The crowd's unused circuits fill the relays | `transient-faults` | They [count as a tenth](unused-circuits.md) |
+
+One seed showed a bug of the harness instead: a flow without any exchange opened its stream during the setup, so that a short crowd filled the exit before it began.
+
+## Feedback loops
+
+[The client's repairs](retry-budget.md#feedback-loops) have their own table. These are the others that we know.
+
+| Loop | Bound |
+|---|---|
+| Burst of circuits, queues, moves and probes, more queues | The pace of new circuits. **None at a relay that is under a third used**, until its count or its low-rate limit is reached |
+| Momentary refusal, retry, more requests | One probe for each client and relay in 0.3 s, and final refusals after 4 s |
+| Crowd, lower limit, refused spares, more requests | Only a full pool of starts prolongs a crowd, and admitted spares end their own requests |
+| Demand for paths, more spares, fewer slots | 32 spares, each a tenth; a refusal resets the demand |
+| Move, two circuits counted, refused standbys | A circuit without streams is a tenth within 4 s |
+| Refused readmission, teardown, rebuild | One build for each spare, which then follows the rule for refusals |
+| Overload, halved low-rate limit, refusals | 20 s, prolonged only by an excess over the whole limit |
+| Refused move, slots kept for moves, refused users | 2 s after the last refused move; 20 s for a lost circuit's slot |
+| Low estimate of a line, refusals, no load that could correct it | A mostly idle relay that refuses tests its line again |
+| Low limit of a downlink or server, no samples, a limit that stays low | Every limit rises without samples |
+| Failed relay avoided, no evidence of its recovery | Twice the length of the outage, at most 120 s; a return to the first route probes it sooner |
+| Closed links, TLS handshakes, a full line | Handshakes take 40% of the uplink, and are refused beyond 1 s of backlog |
+| Loss, TCP's backoff at an exit's servers, longer silence | None of ours: about the length of the outage again |
