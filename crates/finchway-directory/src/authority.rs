@@ -16,6 +16,7 @@ mod signer;
 pub mod slots;
 pub mod table;
 pub mod test_allowance;
+mod test_traffic;
 pub mod weights;
 
 use std::{

@@ -32,7 +32,7 @@ pub use self::{
     responder::{TestGrant, TestMeter, answer_chunks},
 };
 use crate::{
-    message::{Connection, limit_time},
+    message::{Connection, MAX_SMALL_MESSAGE_SIZE, Request, Response, limit_time},
     settings::ServerAddress,
 };
 
@@ -45,7 +45,7 @@ const RATE_PER_CONNECTION: u64 = 500_000;
 /// The first test of each direction ends at this rate (800 Mbit/s), after these bytes, or after this time.
 const MAX_FIRST_RATE: u64 = 100_000_000;
 pub const MAX_FIRST_BYTES: u64 = 16_000_000;
-const FIRST_TEST_TIMEOUT: Duration = Duration::from_secs(5);
+const FIRST_TEST_TIMEOUT: Duration = Duration::from_secs(4);
 pub const MAX_FIRST_TEST_BYTES: u64 = 2 * MAX_FIRST_BYTES;
 /// Above 400 Mbit/s, one thread or one peer may be the limit, so a plateau is only a lower bound.
 const MAX_CONCLUSIVE_RATE: u64 = 50_000_000;
@@ -74,6 +74,13 @@ pub struct TestOffer {
     pub safe_rate: u64,
 }
 
+/// A first test's result at or above these may be the limit of the authority's line, and is only a lower bound.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ConclusiveRates {
+    pub uplink: u64,
+    pub downlink: u64,
+}
+
 /// Measures both directions of the line of the relay that has the key of `connector`, against the
 /// authority of `connection`. The uplink gets at most `max_uplink_rate`.
 pub async fn measure_line(
@@ -83,17 +90,34 @@ pub async fn measure_line(
     traffic_counter: Counter,
 ) -> io::Result<LineRates> {
     let test = async {
-        let count = FIRST_TEST_CONNECTION_COUNT;
+        let (server, count) = (connection.server, FIRST_TEST_CONNECTION_COUNT);
         let (mut driver, offer) =
-            Driver::open(connection, connector, count, Some(traffic_counter)).await?;
+            Driver::open(connection, connector, count, Some(traffic_counter.clone())).await?;
         let max_rate = offer.max_rate.min(MAX_FIRST_RATE);
         let max_uplink_rate = max_rate.min(max_uplink_rate.unwrap_or(u64::MAX));
-        let uplink = find_plateau(&mut driver, Direction::Send, max_uplink_rate).await?;
+        let mut uplink = find_plateau(&mut driver, Direction::Send, max_uplink_rate).await?;
         let mut downlink = find_plateau(&mut driver, Direction::Receive, max_rate).await?;
         downlink.is_saturated &= downlink.rate < MAX_CONCLUSIVE_ASYMMETRY * uplink.rate;
+        let conclusive = fetch_conclusive_rates(connector, server, traffic_counter).await?;
+        uplink.is_saturated &= uplink.rate < conclusive.uplink;
+        downlink.is_saturated &= downlink.rate < conclusive.downlink;
         Ok(LineRates { uplink, downlink })
     };
     limit_time(MAX_TEST_DURATION, test).await
+}
+
+async fn fetch_conclusive_rates(
+    connector: &Connector,
+    server: ServerAddress,
+    traffic_counter: Counter,
+) -> io::Result<ConclusiveRates> {
+    let mut connection = Connection::open(connector, server).await?;
+    connection.traffic_counter = Some(traffic_counter);
+    let response = connection.send_request(&Request::GetConclusiveRates, MAX_SMALL_MESSAGE_SIZE);
+    match response.await? {
+        Response::ConclusiveRates(rates) => Ok(rates),
+        response => Err(response.into_error()),
+    }
 }
 
 async fn find_plateau(

@@ -17,6 +17,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
     TestOffer,
+    capacity_test::ConclusiveRates,
     codec::{decode_value, deserialize_bounded, encode_value},
     descriptor::SignedDescriptor,
     list::MAX_RELAYS,
@@ -71,6 +72,8 @@ pub enum Request {
     GetSuccessors,
     /// Asks an authority, or an authority asks a relay, to answer the chunks of a capacity test on this connection.
     TestCapacity,
+    /// A relay asks whether the authority's line may have limited its test.
+    GetConclusiveRates,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -114,6 +117,7 @@ pub enum Response {
         Vec<RelayHistory>,
     ),
     TestOffer(TestOffer),
+    ConclusiveRates(ConclusiveRates),
 }
 
 /// A relay's age and downtime. The resolution keeps an authority's file from changing in every epoch.

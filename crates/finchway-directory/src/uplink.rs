@@ -34,9 +34,14 @@ pub trait Uplink: Send + Sync {
     /// that their rate was derived from.
     fn charge_bytes(&self, _byte_count: usize, _capacity: u64) {}
 
-    /// Returns what the relay can spare for an authority's test of up to `max_rate`, if anything.
+    /// Returns the limits of an authority's test of up to `max_rate`, or `None` to refuse it.
     fn create_test_offer(&self, _max_rate: u64) -> Option<TestOffer> {
         None
+    }
+
+    /// Returns the rate that such a test may have at present, beside the circuits of a busy relay.
+    fn compute_test_rate(&self) -> u64 {
+        self.get_capacity()
     }
 
     /// Makes the data path leave room for the replies of such a test.

@@ -1,6 +1,6 @@
 //! Tests the relays' claims, one relay at a time, and keeps the results.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io::ErrorKind, sync::Arc, time::Duration};
 
 use finchway_protocol::identity::Identity;
 use finchway_storage::DataDirectory;
@@ -21,6 +21,8 @@ const FILE_VERSION: u32 = 1;
 pub const DEFAULT_CAPACITY_TEST_INTERVAL: Duration = Duration::from_hours(7 * 24);
 /// A test that fails or confirms too little is repeated after this fraction of the interval: 8 h by default.
 const RETEST_DIVISOR: u32 = 21;
+/// A relay refuses a test during another authority's, as is usual for a new one. That is repeated after this many epochs.
+const REFUSAL_RETRY_EPOCH_COUNT: u32 = 10;
 /// Other traffic can only lower a result, so the highest of this many counts.
 const RESULT_COUNT: usize = 3;
 /// A result expires after this time, or after this many intervals if that is longer.
@@ -61,7 +63,7 @@ impl CapacityTable {
     }
 
     /// Draws one of the relays whose test is due, so that none can predict its turn. Those without a
-    /// result come first.
+    /// result get every second turn on average, so relays that fail all tests cannot displace the others.
     fn choose_due_claim(
         &mut self,
         mut claims: Vec<Claim>,
@@ -90,7 +92,7 @@ impl CapacityTable {
             };
             recent_count < required_count && !self.retry_times.contains_key(identity)
         });
-        if claims.iter().any(|claim| claim.tested_rate.is_none()) {
+        if rand::random() && claims.iter().any(|claim| claim.tested_rate.is_none()) {
             claims.retain(|claim| claim.tested_rate.is_none());
         }
         let claim = claims.into_iter().choose(&mut rand::rng())?;
@@ -134,7 +136,13 @@ pub async fn test_claims(state: Arc<AuthorityState>, interval: Duration) {
                     .save_state(FILE_NAME, FILE_VERSION, &table.results))
                 .expect("the results have a JSON encoding");
             }
-            Err(error) => tracing::debug!("relay {identity:.8} failed a capacity test: {error}"),
+            Err(error) => {
+                tracing::debug!("relay {identity:.8} failed a capacity test: {error}");
+                if error.kind() == ErrorKind::ResourceBusy {
+                    let delay = add_jitter(REFUSAL_RETRY_EPOCH_COUNT * state.store.timing.epoch);
+                    (state.capacities.lock().retry_times).insert(identity, Instant::now() + delay);
+                }
+            }
         }
     }
 }

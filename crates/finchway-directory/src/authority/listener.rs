@@ -119,6 +119,10 @@ impl RequestHandler for AuthorityState {
                 .lock()
                 .record_withdrawal(identity, Instant::now()),
             (Request::GetAddress, _) => return Ok(Response::Address(peer.address)),
+            (Request::GetConclusiveRates, Some(_)) => {
+                let rates = self.test_allowance.lock().compute_conclusive_rates();
+                return Ok(Response::ConclusiveRates(rates));
+            }
             (Request::GetHistories, _) if self.server.is_authority(peer) => {
                 let histories = self
                     .histories

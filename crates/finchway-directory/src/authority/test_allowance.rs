@@ -2,17 +2,19 @@
 //!
 //! Anybody can create an identity, so the limits count connections by host and in total.
 
-use std::{collections::HashMap, io, net::IpAddr, time::Duration};
+use std::{collections::HashMap, io, net::IpAddr, sync::Arc, time::Duration};
 
 use finchway_scheduler::TokenBucket;
 use ipnet::IpNet;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::test_traffic::TestTraffic;
 use crate::{
     address::get_host_network,
     capacity_test::{
-        FIRST_TEST_CONNECTION_COUNT, MAX_FIRST_BYTES, MAX_TEST_DURATION, TestGrant, TestMeter,
-        TestOffer,
+        ConclusiveRates, FIRST_TEST_CONNECTION_COUNT, MAX_FIRST_BYTES, MAX_TEST_DURATION,
+        TestGrant, TestMeter, TestOffer,
     },
 };
 
@@ -31,10 +33,14 @@ pub struct TestAllowance {
     connections: TokenBucket,
     host_counts: HashMap<IpNet, usize>,
     interval_started_at: Instant,
+    traffic: Arc<Mutex<TestTraffic>>,
 }
 
-/// The bytes that a connection may still send and receive.
-pub struct RemainingBytes(u64);
+pub struct ConnectionMeter {
+    /// What the connection may still send and receive.
+    remaining_bytes: u64,
+    traffic: Arc<Mutex<TestTraffic>>,
+}
 
 impl TestAllowance {
     pub fn new(testing_network: bool) -> Self {
@@ -48,22 +54,31 @@ impl TestAllowance {
             ),
             host_counts: HashMap::new(),
             interval_started_at: now,
+            traffic: Arc::default(),
         }
     }
 
-    pub fn grant_test(&mut self, address: IpAddr) -> io::Result<TestGrant<RemainingBytes>> {
+    pub fn grant_test(&mut self, address: IpAddr) -> io::Result<TestGrant<ConnectionMeter>> {
         let now = Instant::now();
         if !self.testing_network {
             self.charge_connection(get_host_network(address), now)?;
         }
+        self.traffic.lock().record_connection(now);
         Ok(TestGrant {
             offer: TestOffer {
                 max_rate: u64::MAX,
                 safe_rate: u64::MAX,
             },
             deadline: now + MAX_TEST_DURATION,
-            meter: RemainingBytes(MAX_CONNECTION_BYTES),
+            meter: ConnectionMeter {
+                remaining_bytes: MAX_CONNECTION_BYTES,
+                traffic: self.traffic.clone(),
+            },
         })
+    }
+
+    pub fn compute_conclusive_rates(&self) -> ConclusiveRates {
+        self.traffic.lock().compute_conclusive_rates(Instant::now())
     }
 
     fn charge_connection(&mut self, host: IpNet, now: Instant) -> io::Result<()> {
@@ -83,10 +98,16 @@ impl TestAllowance {
     }
 }
 
-impl TestMeter for RemainingBytes {
+impl TestMeter for ConnectionMeter {
     fn reserve_chunk(&mut self, chunk_bytes: u64, reply_bytes: u64) -> Option<Duration> {
-        self.0 = self.0.checked_sub(chunk_bytes + reply_bytes)?;
+        self.remaining_bytes = self
+            .remaining_bytes
+            .checked_sub(chunk_bytes + reply_bytes)?;
         Some(Duration::ZERO)
+    }
+
+    fn record_reply(&mut self, chunk_bytes: u64, reply_bytes: u64) {
+        (self.traffic.lock()).record_bytes(chunk_bytes, reply_bytes, Instant::now());
     }
 }
 

@@ -27,7 +27,7 @@ pub trait TestMeter: Send {
     fn reserve_chunk(&mut self, chunk_bytes: u64, reply_bytes: u64) -> Option<Duration>;
 
     /// Takes the same sizes when the reply is written.
-    fn record_reply(&mut self, _chunk_bytes: u64, _reply_bytes: u64) {}
+    fn record_reply(&mut self, chunk_bytes: u64, reply_bytes: u64);
 }
 
 /// Answers until the driver closes the connection or exceeds `grant`.

@@ -8,8 +8,8 @@ use tokio::time::Instant;
 
 use super::chunk::SEGMENT_BYTES;
 
-/// The queue that a test builds at a relay with circuits. Promise P3 allows 50 ms.
-const TARGET_DELAY: Duration = Duration::from_millis(15);
+/// The queue that a test builds at a relay with circuits. Their round trips cross it twice, and promise P3 allows 50 ms.
+const TARGET_DELAY: Duration = Duration::from_millis(10);
 const MIN_SIZE: f64 = 2.0 * SEGMENT_BYTES as f64;
 /// Bounds the driver's memory. It suffices for 10 Gbit/s over 100 ms.
 const MAX_SIZE: f64 = 128e6;

@@ -21,6 +21,11 @@ const DAILY_TEST_COUNT: f64 = 4.0;
 const PACING_GAIN: f64 = 1.02;
 /// A rate that the test has had for this long is a lower bound of both directions.
 const PROOF_DURATION: Duration = Duration::from_secs(1);
+/// The relay's own traffic is sampled this often. It is *busy* above this fraction of its capacity.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+const BUSY_DIVISOR: u64 = 4;
+/// In bytes per second. A chunk still passes within a second.
+const MIN_RATE: u64 = 16_000;
 
 pub struct TestSessions {
     uplink: Arc<dyn Uplink>,
@@ -37,7 +42,11 @@ struct Session {
     meter: SessionMeter,
 }
 
-/// Paces all connections of a test together, and charges them to the relay's line.
+/// Paces all connections of a test together.
+///
+/// At a busy relay the test follows the rate controller, and is charged to its pacer, so that bulk
+/// yields. At any other it may exceed the capacity, since one that is too low draws no load that
+/// would correct it. The driver's window then bounds the queue.
 #[derive(Clone)]
 pub struct SessionMeter {
     uplink: Arc<dyn Uplink>,
@@ -46,6 +55,11 @@ pub struct SessionMeter {
 
 struct Traffic {
     pacer: TokenBucket,
+    max_rate: u64,
+    /// Stays set, because the test then displaces the traffic that has set it.
+    is_busy: bool,
+    /// When the data path had last been sampled, and what it had sent.
+    sample: (Instant, u64),
     counted_since: Instant,
     /// The bytes since then that have crossed both directions.
     echoed_bytes: u64,
@@ -101,13 +115,13 @@ impl TestSessions {
         }
         let offer = (self.uplink.create_test_offer(max_rate))
             .ok_or_else(|| io::Error::other("this relay has no quota left for a capacity test"))?;
-        let rate = PACING_GAIN * offer.max_rate as f64;
+        // Until the first sample, the test displaces too little to hide that the relay is busy.
+        let rate = (self.uplink.get_capacity() / BUSY_DIVISOR / 2).min(offer.max_rate);
         let traffic = Traffic {
-            pacer: TokenBucket::new(
-                rate,
-                2.0 * rate * PACING_DEPTH.as_secs_f64(),
-                now.into_std(),
-            ),
+            pacer: TokenBucket::new(rate.max(MIN_RATE) as f64, 0.0, now.into_std()),
+            max_rate: offer.max_rate,
+            is_busy: false,
+            sample: (now, self.uplink.get_sent_bytes()),
             counted_since: now,
             echoed_bytes: 0,
         };
@@ -124,17 +138,39 @@ impl TestSessions {
     }
 }
 
+impl Traffic {
+    fn update_rate(&mut self, uplink: &dyn Uplink, now: Instant) {
+        let (sampled_at, previous_bytes) = self.sample;
+        if now - sampled_at < SAMPLE_INTERVAL {
+            return;
+        }
+        self.sample = (now, uplink.get_sent_bytes());
+        let sent_rate = (self.sample.1 - previous_bytes) as f64 / (now - sampled_at).as_secs_f64();
+        self.is_busy |= sent_rate as u64 > uplink.get_capacity() / BUSY_DIVISOR;
+        let mut rate = PACING_GAIN * self.max_rate as f64;
+        if self.is_busy {
+            rate = rate.min(uplink.compute_test_rate().max(MIN_RATE) as f64);
+        }
+        let depth = 2.0 * rate * PACING_DEPTH.as_secs_f64();
+        self.pacer.set_rate(rate.max(1.0), depth, now.into_std());
+    }
+}
+
 impl TestMeter for SessionMeter {
     fn reserve_chunk(&mut self, chunk_bytes: u64, reply_bytes: u64) -> Option<Duration> {
-        let (pacer, now) = (&mut self.traffic.lock().pacer, Instant::now().into_std());
+        let (traffic, now) = (&mut *self.traffic.lock(), Instant::now());
+        traffic.update_rate(&*self.uplink, now);
+        let (pacer, now) = (&mut traffic.pacer, now.into_std());
         let delay = pacer.compute_ready_time(0.0, now) - now;
         pacer.charge_tokens(chunk_bytes.max(reply_bytes) as f64, now);
         Some(delay)
     }
 
     fn record_reply(&mut self, chunk_bytes: u64, reply_bytes: u64) {
-        self.uplink.charge_test_bytes(reply_bytes);
         let (traffic, now) = (&mut *self.traffic.lock(), Instant::now());
+        if traffic.is_busy {
+            self.uplink.charge_test_bytes(reply_bytes);
+        }
         traffic.echoed_bytes += chunk_bytes.min(reply_bytes);
         let duration = now - traffic.counted_since;
         if duration >= PROOF_DURATION {

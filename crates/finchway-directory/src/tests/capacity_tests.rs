@@ -5,11 +5,14 @@ use std::{io, sync::Arc, time::Duration};
 use finchway_protocol::identity::IdentityKey;
 use finchway_transport::tls::Connector;
 use prometheus_client::metrics::counter::Counter;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::Instant,
+};
 
 use super::fixture::{FixedUplink, Host, Network, wait_until};
 use crate::{
-    TestOffer, WeightLimit,
+    TestOffer, Uplink, WeightLimit,
     capacity_test::{
         MAX_FIRST_BYTES, MAX_FIRST_TEST_BYTES, TestMeter, measure_line, measure_relay,
     },
@@ -129,6 +132,7 @@ async fn relay_paces_a_test_and_limits_its_connections_and_repetitions() {
     let mut grants = Vec::from_iter(grants);
     assert_eq!(grants.len(), 8);
     assert!(sessions.grant_test(second, u64::MAX).is_err());
+    tokio::time::sleep(Duration::from_secs(1)).await;
     grants[0].meter.reserve_chunk(100, 1_020_000);
     let delay = grants[1].meter.reserve_chunk(100, 100).unwrap();
     assert!((990..=1000).contains(&delay.as_millis()), "{delay:?}");
@@ -139,4 +143,52 @@ async fn relay_paces_a_test_and_limits_its_connections_and_repetitions() {
         results.push(sessions.grant_test(authority, u64::MAX).is_ok());
     }
     assert_eq!(results, [true, true, true, false, true]);
+}
+
+/// Sends `traffic_rate` bytes per second on a line of 1 MB/s, of which it can spare half.
+struct LoadedUplink {
+    started_at: Instant,
+    traffic_rate: u64,
+}
+
+impl Uplink for LoadedUplink {
+    fn get_capacity(&self) -> u64 {
+        1_000_000
+    }
+
+    fn get_sent_bytes(&self) -> u64 {
+        self.started_at.elapsed().as_secs() * self.traffic_rate
+    }
+
+    fn create_test_offer(&self, max_rate: u64) -> Option<TestOffer> {
+        let safe_rate = 0;
+        Some(TestOffer {
+            max_rate,
+            safe_rate,
+        })
+    }
+
+    fn compute_test_rate(&self) -> u64 {
+        500_000
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn test_may_exceed_the_capacity_only_while_the_relay_is_not_busy() {
+    for (traffic_rate, expected_seconds) in [(200_000, 0), (300_000, 3)] {
+        let started_at = Instant::now();
+        let uplink = Arc::new(LoadedUplink {
+            started_at,
+            traffic_rate,
+        });
+        let mut sessions = TestSessions::new(uplink, Timing::PUBLIC);
+        let authority = IdentityKey::generate().get_identity();
+        let mut meter = sessions.grant_test(authority, 10_000_000).unwrap().meter;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        meter.reserve_chunk(1_600_000, 1_600_000);
+        assert_eq!(
+            meter.reserve_chunk(1, 1).unwrap().as_secs(),
+            expected_seconds
+        );
+    }
 }

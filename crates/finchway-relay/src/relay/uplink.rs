@@ -33,9 +33,9 @@ const CONSERVATIVE_RATE: TestedRate = TestedRate {
     is_saturated: false,
 };
 
-/// An authority's test gets this share of a known capacity, which just confirms the whole claim.
+/// An authority's test gets this share of a busy line or of a configured rate, which just confirms the whole claim.
 const TEST_PERCENT: u64 = 90;
-/// Its limit on a line that has never been full: 16 Gbit/s.
+/// Its limit on any other line: 16 Gbit/s.
 const MAX_TEST_RATE: u64 = 2_000_000_000;
 /// All tests take at most this fraction of `monthly_quota`, and one authority's test a fiftieth of that.
 const QUOTA_DIVISOR: u64 = 100;
@@ -160,8 +160,15 @@ impl SharedUplink {
 }
 
 impl finchway_directory::Uplink for SharedUplink {
+    /// A lower bound rises with the controller's estimate, which any traffic raises. A baseline
+    /// scheduler has no estimate, and reports a rate beyond `MAX_TEST_RATE`.
     fn get_capacity(&self) -> u64 {
-        (self.data_path.get_uplink().get_capacity()).unwrap_or_else(|| self.get_rates().uplink.rate)
+        let uplink = self.data_path.get_uplink();
+        uplink.get_capacity().unwrap_or_else(|| {
+            let estimate =
+                Some(uplink.get_rate()).filter(|&rate| self.is_tested() && rate < MAX_TEST_RATE);
+            self.get_rates().uplink.rate.max(estimate.unwrap_or(0))
+        })
     }
 
     fn get_claim(&self) -> u64 {
@@ -192,16 +199,18 @@ impl finchway_directory::Uplink for SharedUplink {
         if has_quota && !(self.test_allowance.lock()).try_charge_tokens(1.0, Instant::now()) {
             return None;
         }
-        let line_rate = self.find_max_rate().unwrap_or(MAX_TEST_RATE);
-        let capacity_left = (line_rate / 100 * TEST_PERCENT)
-            .saturating_sub(self.data_path.get_load().interactive_rate);
-        let max_rate = (max_rate / 100 * TEST_PERCENT)
-            .min(capacity_left)
+        let ceiling = self.data_path.get_uplink().get_ceiling();
+        let max_rate = (max_rate.min(ceiling.unwrap_or(MAX_TEST_RATE)) / 100 * TEST_PERCENT)
             .min(test_bytes / (2 * MAX_TEST_DURATION.as_secs()));
         Some(TestOffer {
             max_rate,
             safe_rate: max_rate.min(self.get_claim()) / 2,
         })
+    }
+
+    fn compute_test_rate(&self) -> u64 {
+        let line_rate = (self.data_path.get_uplink().get_rate()).min(self.get_claim());
+        (line_rate / 100 * TEST_PERCENT).saturating_sub(self.data_path.get_load().interactive_rate)
     }
 
     fn charge_test_bytes(&self, sent_bytes: u64) {
@@ -251,7 +260,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn relay_claims_and_offers_the_slower_direction_and_learns_from_a_test() {
+    async fn idle_relay_claims_its_slower_direction_and_lets_a_test_find_more() {
         let (uplink, _directory) = create_uplink(None);
         assert_eq!(uplink.get_claim(), DEFAULT_CAPACITY);
         uplink.record_tested_rate(3_000_000);
@@ -267,11 +276,11 @@ mod tests {
             });
             assert_eq!(uplink.data_path.get_uplink().get_capacity(), Some(up.rate));
             assert_eq!(uplink.get_claim(), slow.rate);
-            assert_eq!(
-                uplink.create_test_offer(u64::MAX).unwrap().max_rate,
-                900_000
-            );
+            let offer = uplink.create_test_offer(u64::MAX).unwrap();
+            assert!(offer.max_rate > fast.rate && offer.safe_rate == slow.rate / 2);
         }
+        uplink.record_tested_rate(3_000_000);
+        assert_eq!(uplink.get_claim(), 3_000_000);
     }
 
     #[tokio::test]

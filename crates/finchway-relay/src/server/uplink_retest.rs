@@ -27,7 +27,10 @@ pub async fn retest_full_uplink(hop: Arc<impl Hop>) {
     loop {
         server.uplink_exhausted.notified().await;
         let previous_bytes = get_sent_bytes();
-        sleep(MIN_RETEST_DELAY).await;
+        // A mere lower bound is tested at once, whatever the load.
+        if server.data_path.get_uplink().get_capacity().is_some() {
+            sleep(MIN_RETEST_DELAY).await;
+        }
         let rate = (get_sent_bytes() - previous_bytes) / MIN_RETEST_DELAY.as_secs();
         let capacity = get_capacity();
         if 2 * rate > capacity || server.data_path.get_uplink().get_ceiling() == Some(capacity) {
