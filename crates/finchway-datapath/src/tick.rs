@@ -12,7 +12,8 @@ use finchway_scheduler::{RateMeter, TICK};
 
 /// The tick grows with the worker's traffic, by 1 ms per 200 Mbit/s, from [`TICK`] to the maximum.
 const SECONDS_PER_BYTE_RATE: f64 = 0.001 / 25_000_000.0;
-const MAX_TICK: Duration = Duration::from_millis(2);
+/// The pacer's bucket must cover a tick and the reads after it. With 2 ms, a busy relay lost 2% of its line.
+const MAX_TICK: Duration = Duration::from_micros(1400);
 
 /// A tick is at most this part of a peer's round trip, so it does not slow a LAN or loopback.
 const ROUND_TRIP_DIVISOR: u32 = 8;
@@ -96,7 +97,7 @@ mod tests {
             (1, 20_000, 700),
             (50, 20_000, 700),
             (200, 20_000, 1000),
-            (1000, 20_000, 2000),
+            (1000, 20_000, 1400),
             (1000, 4000, 500),
             (1000, 20, 100),
         ] {

@@ -155,3 +155,13 @@ fn bandwidth_rate_covers_local_destinations() {
     egress.uplink.set_bandwidth_rate(Some(100_000), now);
     assert!(!egress.bypasses_uplink(0));
 }
+
+#[test]
+fn only_a_fast_line_enlarges_a_links_write_beyond_one_cell() {
+    let (egress, now) = (create_gate(SchedulerKind::Fifo), Instant::now());
+    let cell_counts = [6_250_000, 125_000_000].map(|rate| {
+        egress.uplink.set_bandwidth_rate(Some(rate), now);
+        egress.compute_min_link_batch().div_ceil(2048)
+    });
+    assert_eq!(cell_counts, [1, 19]);
+}

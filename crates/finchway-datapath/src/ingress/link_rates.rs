@@ -35,6 +35,10 @@ const MAX_WRITES_PER_SECOND: f64 = 500.0;
 const BURST_DURATION: f64 = 0.0001;
 const IDLE_BURST_DURATION: f64 = 0.003;
 
+/// A link's sample is repeated in each report of its lifetime, so that a few links give enough samples.
+/// From this many, each is reported once: the repeats took 5% of a busy relay's CPU time.
+const MAX_REPEATED_SAMPLE_COUNT: usize = 128;
+
 /// A [`Frame::Rate`] to be written to `socket`. Unless it is urgent, it waits for another write.
 pub(crate) struct Announcement {
     pub socket: usize,
@@ -161,6 +165,7 @@ impl LinkRates {
     ) -> Vec<DelaySample> {
         let mut samples = Vec::new();
         self.limited_rate = 0.0;
+        let repeats_samples = self.sampled_sockets.len() < MAX_REPEATED_SAMPLE_COUNT;
         self.sampled_sockets.retain(|&socket| {
             let link = get_link(&mut self.links, socket);
             let sample = link.delay.get_sample(now).map(|delay| DelaySample {
@@ -184,8 +189,8 @@ impl LinkRates {
                 link.limit.update_limit(None, false, budget, now);
             }
             samples.extend(sample);
-            link.is_sampled =
-                sample.is_some() || (link.has_bulk && link.limit.get_limit().is_finite());
+            link.is_sampled = (repeats_samples && sample.is_some())
+                || (link.has_bulk && link.limit.get_limit().is_finite());
             link.is_sampled
         });
         samples
@@ -424,6 +429,20 @@ mod tests {
             get_limit(&mut links)
         });
         assert!(limits[1] < 200e3 && limits[2] > 850e3, "{limits:?}");
+    }
+
+    #[test]
+    fn only_a_few_links_repeat_their_samples() {
+        let now = Instant::now();
+        for (link_count, expected_counts) in [(10, [10, 10]), (200, [200, 0])] {
+            let mut links = LinkRates::new(now);
+            for socket in 0..link_count {
+                links.add_link(socket, socket + 1, now);
+                links.record_heartbeat(socket, Duration::ZERO, now);
+            }
+            let counts = [(); 2].map(|()| links.collect_samples(0.0, &BUDGET, now).len());
+            assert_eq!(counts, expected_counts);
+        }
     }
 
     #[test]
