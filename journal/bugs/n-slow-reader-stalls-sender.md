@@ -21,3 +21,9 @@ With 7/8, closed senders lost nothing in 6 of 6 transfers at 3 to 16 kB/s, again
 **Test.** `sender_keeps_moving_after_its_reader_has_slowed_down`. Before the fix the sender wrote no byte in 20 s.
 
 **Cost.** A slow reader keeps its large window until memory is needed.
+
+## A pause when memory becomes short
+
+Two changes of the write path each made `a_slow_reader_beyond_its_memory_share_returns_most_credit_to_its_sender` fail, only because they left the server's send buffer fuller.
+A part of that buffer is exempt from the account, and the part shrinks from 128 to 16 KiB with the spare memory. The count of flushed bytes was net of it, so it ran up to 112 KiB ahead,
+and the sender of a 30 kB/s upload got no credit for 3 s. The first time, we removed the trigger and left the cause. Flushed bytes are now counted from the whole buffer.

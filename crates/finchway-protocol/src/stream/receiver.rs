@@ -179,10 +179,11 @@ impl StreamReceiver {
     }
 
     /// Releases the delivered bytes, and grants credit for them. The last `socket_bytes` are still in
-    /// the local socket's send buffer, so they are released only as far as there is spare memory.
+    /// the local socket's send buffer, so beyond `exempt_bytes` they are released only as far as there is spare memory.
     pub fn release_delivered_bytes(
         &mut self,
         socket_bytes: usize,
+        exempt_bytes: usize,
         memory: WindowMemory,
         now: Instant,
     ) {
@@ -190,7 +191,9 @@ impl StreamReceiver {
         let flushed_bytes =
             ((self.delivered_offset - self.flushed_offset) as usize).saturating_sub(socket_bytes);
         self.flushed_offset += flushed_bytes as u64;
-        let socket_bytes = socket_bytes.min(unreleased_bytes);
+        let socket_bytes = socket_bytes
+            .saturating_sub(exempt_bytes)
+            .min(unreleased_bytes);
         // A send buffer that was filled with spare memory must shrink as gradually as a window.
         let byte_count = (unreleased_bytes - socket_bytes.saturating_sub(memory.spare_bytes))
             .max(flushed_bytes - flushed_bytes / FAST_SHRINK_DIVISOR)

@@ -252,7 +252,7 @@ impl Model {
     fn release_bytes(&mut self) {
         let socket_bytes = self.unconfirmed_byte_count as usize;
         self.receiver
-            .release_delivered_bytes(socket_bytes, self.memory, self.now);
+            .release_delivered_bytes(socket_bytes, 0, self.memory, self.now);
     }
 
     fn check_invariants(&self) {

@@ -180,9 +180,8 @@ impl StreamState {
         // next measurement.
         let unconfirmed_bytes =
             (memory.max_base_bytes.min(DOWNLOAD_WINDOW as usize) / 2).max(MIN_WINDOW as usize);
-        let socket_bytes =
-            (self.usage.estimate_send_buffer_bytes()).saturating_sub(unconfirmed_bytes);
-        (self.receiver).release_delivered_bytes(socket_bytes, memory, now);
+        let socket_bytes = self.usage.estimate_send_buffer_bytes();
+        (self.receiver).release_delivered_bytes(socket_bytes, unconfirmed_bytes, memory, now);
     }
 
     /// Returns the received offset that the socket's peer is known to have reached.

@@ -72,7 +72,7 @@ impl ClientEnd {
         self.acknowledge_at
             .get_or_insert(now + ACKNOWLEDGEMENT_DELAY);
         self.receiver.record_delivered(data.len());
-        (self.receiver).release_delivered_bytes(0, WindowMemory::UNLIMITED, now);
+        (self.receiver).release_delivered_bytes(0, 0, WindowMemory::UNLIMITED, now);
         self.is_acknowledgement_due |= self.receiver.is_acknowledgement_due()
             || self.receiver.has_reached_acknowledgement_threshold();
         self.progress
