@@ -25,6 +25,10 @@ could have shown it to further guards, and we discarded the change. Two pool tes
 
 `stream_progresses_within_a_second_when_its_last_guard_is_paused` is expected to fail.
 
+Once, on a loaded machine, that test did not fail as expected. We could not repeat that in 48 runs, with eight at a time on two cores, but found a race that would explain it.
+`SIGSTOP` goes to one thread, and the others run until that one is scheduled. With a main thread of low priority, a small program still answered after 170 of 200 signals.
+The tests now wait until all threads have stopped.
+
 ## A position at `max_circuits` (finding 25): open
 
 **Found by** the [promise check](../promise-check-release.md). With the only middle at `max_circuits` and a guard paused, a transfer moves to its standby, is torn down after 16 KiB with `activation_refused`, and stalls for

@@ -94,8 +94,19 @@ pub fn assert_contains(text: &str, expected: &str) {
     assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
 }
 
+/// Returns from a `STOP` only once it is in effect. The kernel gives the signal to one thread, and
+/// the others keep running until that one is scheduled.
 pub fn send_signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+    if signal == Signal::STOP {
+        wait_until("all threads have stopped", || {
+            let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+            threads.all(|thread| {
+                fs::read_to_string(thread.unwrap().path().join("status"))
+                    .is_ok_and(|status| status.contains("(stopped)") || status.contains("(zombie)"))
+            })
+        });
+    }
 }
 
 /// A zombie counts as exited, because a container's first process may never reap an orphan.
