@@ -71,7 +71,7 @@ A client with one open session, on loopback, over 30 s in both directions:
 - In the run of 24.0 s, the drops had ended after 14 s. Then the uplink alone filled again for 2 s, which we did not trace.
 
 With idle circuits, the other cases of `shared-line` recovered in 9.2 s (four times the size), 9.6 s (loss), 16.5 s (delay) and 3.9 s (3 Mbit/s), in one run each.
-A single relay's failure cost the same: `failover` added 241 and 242 ms at p99 in its first 24 s. The slowest teardown took 3.5 s in `fault-chain`, and 3.7 s in `fault-chain-one-way`.
+`no-fault` did not collapse in three runs, which is too few to tell. A single relay's failure cost the same: `failover` added 241 and 242 ms at p99 in its first 24 s. The slowest teardown took 3.5 s in `fault-chain`, and 3.7 s in `fault-chain-one-way`.
 
 ## Not built
 

@@ -55,8 +55,9 @@ Virtual time on Linux 6.12. The figure is the time from the end of the fault unt
 
 A second seed took 12.2 s. The other cases, one run each: four times the size 13.7 s, 20% of loss 8.6 s, 1 s of delay 10.7 s, and a line of 3 Mbit/s 4.9 s (never without the backoff). The commit "Try dampers for repairs, and returns to a transfer's route" has the later variants.
 
-**The collapse without a fault** remained until [notices went to only one end](idle-circuits.md#results). In a trace, eight exchanges began within 0.2 s and queued for 80 ms. About every exchange then moved once, which filled the FIFO within a second, and the first losses started the notices.
+**Not fixed: the collapse without a fault.** In a trace, eight exchanges began within 0.2 s and queued for 80 ms. About every exchange then moved once, which filled the FIFO within a second, and the first losses started the notices.
 These are each client's *first* moves, so no backoff can see them coming. With the backoff it happened in two of six seeds within 36 s, and in one of three with an earlier variant. Those runs ended before a full recovery; in the two that lasted longer, the drops and the median were falling. Preventing it takes cheaper probes after a notice, or fewer heartbeats.
+With the second backoff, and [notices to only one end](idle-circuits.md#results), it happened in two of twelve seeds. In the one traced, it was over after 14 s.
 
 ## The second backoff: evidence of congestion
 
@@ -77,7 +78,8 @@ Standbys and spares are built one at a time, and one whose guard answers late is
 | That with fewer probes | 19.1, 16.9, never |
 | **That, and streams wait for 12 s** | 13.1, 11.3, 17.3; [fewer notices](idle-circuits.md#results) then saved 2 s more |
 
-Without idle circuits, the last variant took 12.3, 12.4 and 20.7 s.
+Without idle circuits, the last variant took 12.3, 12.4 and 20.7 s. The other cases took 12.3 s (four times the size), 12.3 s (loss), 9.8 s (delay) and 5.4 s (3 Mbit/s), in one run each.
+After a cut or a pause of the client, the independent test found all standbys and spares again, and no stall.
 
 - I had expected idle circuits to make any long delay unnecessary. But the builds alone are too much: by calculation, 216 circuits and 72 links take 1 MB, or 7 s of the line's free capacity.
 - Even failed trials are not free. Each costs about 1 kB, and the first through a guard also a TLS handshake.

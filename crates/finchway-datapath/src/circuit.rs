@@ -3,7 +3,6 @@
 
 pub(crate) mod cell_queue;
 pub(crate) mod channel;
-pub(crate) mod idleness;
 pub(crate) mod input_filter;
 pub(crate) mod monitor;
 pub(crate) mod multiplexer;

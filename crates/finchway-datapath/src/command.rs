@@ -178,8 +178,6 @@ pub(crate) enum WorkerCommand {
     },
     /// The circuit's other channel has been demoted.
     Demote(ChannelKey),
-    /// The previous hop has declared the circuit idle.
-    DeclareIdle(ChannelKey),
     /// A heartbeat is overdue on or behind the circuit's other channel.
     Stall(ChannelKey),
     /// The link of the circuit's other channel is about to time out, or no longer is.

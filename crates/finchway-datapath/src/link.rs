@@ -11,7 +11,7 @@ use std::{
 
 use finchway_protocol::{
     ProtocolError,
-    extension::{Extension, ExtensionSet},
+    extension::ExtensionSet,
     frame::{CircuitId, Frame},
     handshake::MAX_HANDSHAKE_SIZE,
     liveness::{
@@ -60,8 +60,6 @@ pub(crate) struct LinkState {
     pub idle_timeout: Duration,
     session: TlsSession,
     channels: HashMap<CircuitId, ChannelKey>,
-    /// The members of `channels` that are not idle. While there is one, heartbeats are frequent.
-    busy_channel_count: usize,
     peak_channel_count: usize,
     next_circuit_id: u32,
     last_peer_circuit_id: u32,
@@ -107,7 +105,6 @@ impl LinkState {
             padding: None,
             idle_timeout: DEFAULT_IDLE_TIMEOUT,
             channels: HashMap::default(),
-            busy_channel_count: 0,
             peak_channel_count: 0,
             next_circuit_id: if session.records.is_initiator() { 1 } else { 2 },
             last_peer_circuit_id: 0,
@@ -152,18 +149,6 @@ impl LinkState {
         }
         self.last_used_at = now;
         self.channels.insert(circuit_id, key);
-        self.add_busy_channel(now);
-    }
-
-    /// Counts a channel that is new, or no longer idle. The peer learns of that from its next frame.
-    pub fn add_busy_channel(&mut self, now: Instant) {
-        self.busy_channel_count += 1;
-        self.heartbeats.end_idle_interval();
-        self.peer.end_idle_interval(now);
-    }
-
-    pub fn remove_busy_channel(&mut self) {
-        self.busy_channel_count -= 1;
     }
 
     /// Raises the limit of queued control frames. Circuits that are refused must not.
@@ -228,13 +213,6 @@ impl LinkState {
     pub fn queue_heartbeat(&mut self, now: Instant) {
         if let Some(heartbeat) = self.heartbeats.take_heartbeat(now) {
             self.queue_control_frame(&heartbeat);
-            if self.busy_channel_count == 0
-                && !self.channels.is_empty()
-                && self.get_extensions().contains(Extension::Idle)
-            {
-                let announcement = self.heartbeats.start_idle_interval();
-                self.queue_control_frame(&announcement);
-            }
         }
     }
 
@@ -324,10 +302,6 @@ impl LinkState {
 
     pub fn record_heartbeat(&mut self, elapsed_micros: u32, now: Instant) {
         self.peer.record_heartbeat(elapsed_micros, now);
-    }
-
-    pub fn record_heartbeat_interval(&mut self, interval_millis: u32) {
-        self.peer.record_interval(interval_millis);
     }
 
     pub fn send_pending_ack(&self) {

@@ -22,9 +22,6 @@ pub enum Extension {
     Demote = 3,
     /// Of a link: [`Frame::Deactivate`](crate::frame::Frame::Deactivate).
     Deactivate = 4,
-    /// Of a link: [`Frame::Idle`](crate::frame::Frame::Idle) and
-    /// [`Frame::HeartbeatInterval`](crate::frame::Frame::HeartbeatInterval).
-    Idle = 5,
     /// Of a circuit: the control messages of [hidden services](crate::service), and descriptor streams.
     HiddenServices = 8,
     /// Of a link: [`Frame::Readmit`](crate::frame::Frame::Readmit).
@@ -43,9 +40,7 @@ pub enum ExtensionScope {
 impl Extension {
     pub fn get_scope(self) -> ExtensionScope {
         match self {
-            Self::Surplus | Self::Demote | Self::Deactivate | Self::Idle | Self::Readmit => {
-                ExtensionScope::Link
-            }
+            Self::Surplus | Self::Demote | Self::Deactivate | Self::Readmit => ExtensionScope::Link,
             Self::MoveRequest | Self::HiddenServices => ExtensionScope::Circuit,
         }
     }

@@ -17,10 +17,7 @@ use finchway_protocol::{
 use finchway_scheduler::priority::{Backlog, FlowId};
 
 use crate::{
-    circuit::{
-        cell_queue::CellQueue, idleness::Idleness, multiplexer::Multiplexer,
-        stall_limit::StallLimit,
-    },
+    circuit::{cell_queue::CellQueue, multiplexer::Multiplexer, stall_limit::StallLimit},
     history::{CellDigests, ChannelName},
     ingress::Transfer,
     memory::{Charge, MemoryAccount, Permit},
@@ -45,7 +42,6 @@ pub(crate) struct Channel {
     pub charge: Charge,
     is_draining: bool,
     pub stall_limit: StallLimit,
-    pub idleness: Idleness,
     /// How long the channel waited for its latest write.
     last_wait: Duration,
 
@@ -121,7 +117,6 @@ impl Channel {
             charge: Charge::default(),
             is_draining: false,
             stall_limit: StallLimit::new(now),
-            idleness: Idleness::default(),
             last_wait: Duration::ZERO,
             digests: CellDigests::default(),
             permit: None,

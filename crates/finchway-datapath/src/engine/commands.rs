@@ -90,10 +90,6 @@ impl Engine {
                 self.forwarder
                     .send_activation(key, &mut self.links, &mut self.context)
             }
-            WorkerCommand::DeclareIdle(key) => {
-                self.forwarder
-                    .declare_idle(key, &mut self.links, &mut self.context)
-            }
             WorkerCommand::SendDeactivation(key) => {
                 self.forwarder
                     .send_deactivation(key, &mut self.links, &mut self.context)

@@ -6,7 +6,6 @@ mod circuit_setup;
 mod deactivation;
 mod demotion;
 mod grants;
-mod idle_circuits;
 mod stall_notices;
 mod teardown;
 mod turn;

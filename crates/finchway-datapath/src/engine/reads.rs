@@ -96,10 +96,6 @@ impl Engine {
                 self.forwarder
                     .handle_readmission(key, &mut self.links, &mut self.context)
             }
-            Frame::Idle { .. } => {
-                self.forwarder
-                    .handle_idle(key, &mut self.links, &mut self.context)
-            }
             Frame::Demote { .. } => {
                 self.forwarder
                     .handle_demotion(key, &mut self.links, &mut self.context)
@@ -117,7 +113,6 @@ impl Engine {
             }
             Frame::Hello { .. }
             | Frame::Heartbeat { .. }
-            | Frame::HeartbeatInterval { .. }
             | Frame::AckRequest
             | Frame::Rate { .. }
             | Frame::Create { .. } => {
@@ -178,9 +173,6 @@ impl Engine {
                 Frame::Heartbeat { elapsed_micros } => {
                     self.links
                         .handle_heartbeat(key, elapsed_micros, &mut self.context)
-                }
-                Frame::HeartbeatInterval { interval_millis } => {
-                    self.links[key].record_heartbeat_interval(interval_millis)
                 }
                 Frame::Rate {
                     bytes_per_second,

@@ -72,13 +72,6 @@ fn frames_match_their_vectors() {
         (Frame::Activate { circuit_id }, "0d ac02"),
         (Frame::Demote { circuit_id }, "10 ac02"),
         (Frame::Deactivate { circuit_id }, "11 ac02"),
-        (Frame::Idle { circuit_id }, "12 ac02"),
-        (
-            Frame::HeartbeatInterval {
-                interval_millis: 1950,
-            },
-            "13 9e0f",
-        ),
         (Frame::Readmit { circuit_id }, "18 ac02"),
         (
             Frame::TimeoutWarning {

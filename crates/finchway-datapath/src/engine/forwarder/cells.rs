@@ -52,7 +52,6 @@ impl Forwarder {
     /// Returns the credit and memory of an idle channel, and closes one that nobody uses.
     pub fn maintain_channel(&mut self, key: ChannelKey, links: &mut Links, context: &mut Context) {
         self.send_due_stall_notice(key, links, context);
-        self.maintain_idleness(key, links, context);
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };
@@ -109,7 +108,6 @@ impl Forwarder {
                 cell,
             );
         }
-        self.end_idleness(key, links, context);
         if !self.admit_traffic(key, byte_count, links, context) {
             return Ok(false);
         }

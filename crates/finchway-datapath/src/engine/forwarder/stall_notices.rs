@@ -12,11 +12,10 @@ use crate::{
 
 impl Forwarder {
     /// Tells both ends of the link's forwarded circuits that its heartbeat is overdue. A circuit that
-    /// ends here has the link's own timeout, and so has an idle one, whose probes would only add to
-    /// any congestion that has delayed the heartbeat.
+    /// ends here has the link's own timeout.
     pub fn report_overdue_link(&mut self, link: LinkKey, links: &mut Links, context: &mut Context) {
         for key in links[link].collect_channels() {
-            if self.get_multiplexer(key).is_none() && !self.channels[key].idleness.is_idle {
+            if self.get_multiplexer(key).is_none() {
                 self.forward_stall_notice(key, context);
                 // If the link recovers, the other end's probes show that to an end whose own probe
                 // is queued behind its bulk cells.

@@ -215,9 +215,6 @@ impl Forwarder {
     fn close_channel(&mut self, key: ChannelKey, links: &mut Links) -> Option<Role> {
         let channel = self.channels.mark_closed(key)?;
         links[channel.link].remove_channel(channel.get_circuit_id());
-        if !channel.idleness.is_idle {
-            links[channel.link].remove_busy_channel();
-        }
         Some(channel.close())
     }
 

@@ -172,9 +172,6 @@ impl Forwarder {
         if must_demote {
             self.demote_circuit(key, links, context);
         }
-        if length > 0 {
-            self.end_idleness(key, links, context);
-        }
         self.admit_traffic(key, length, links, context);
     }
 }
