@@ -84,7 +84,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [unused-circuits](unused-circuits.md): Counting spare and idle circuits as a tenth, and admitting their next stream.
 - [former-primaries](former-primaries.md): Freeing the slots of a circuit that its streams have left.
 - [address-changes](address-changes.md): Learning of a new address from netlink.
-- [idle-circuits](idle-circuits.md): Rare heartbeats, and no probes, for circuits without streams.
+- [idle-circuits](idle-circuits.md): Rare heartbeats for circuits without streams: built, measured, and removed to keep P2.
 - [dormant-clients](dormant-clients.md): An unused client closes its circuits, and downloads the directory rarely.
 
 ## Protocol and hidden services
