@@ -87,6 +87,7 @@ struct RequestRules {
     is_shutting_down: bool,
     /// Part of every isolation key, so that a change separates later streams from earlier ones.
     identity_generation: u64,
+    has_onion_alias: bool,
 }
 
 impl ClientCore {
@@ -250,6 +251,7 @@ impl ClientCore {
                 routing,
                 is_shutting_down: false,
                 identity_generation: 0,
+                has_onion_alias: false,
             }),
             driver,
             services,

@@ -12,6 +12,7 @@ mod choices;
 mod client_routes;
 mod descriptor_stream;
 mod idle_sessions;
+mod recent_relays;
 mod service;
 mod session;
 
@@ -38,6 +39,7 @@ use self::{
     choices::ChoiceStore,
     client_routes::{ClientPath, Spares},
     idle_sessions::IdleSessions,
+    recent_relays::RecentRelays,
     service::ServiceState,
     session::Session,
 };
@@ -75,6 +77,8 @@ pub struct HiddenNode {
     paths: Mutex<HashMap<IsolationKey, Weak<ClientPath>>>,
     sessions: Mutex<HashMap<SessionKey, MessageSender>>,
     idle_sessions: IdleSessions,
+    /// A program can publish any number of services, which then share their new gateways.
+    new_gateways: RecentRelays<24, 60>,
     client_keys: Mutex<HashMap<ServiceName, ClientKey>>,
     services: Mutex<Vec<Arc<ServiceState>>>,
 }
@@ -97,6 +101,7 @@ impl HiddenNode {
             paths: Mutex::default(),
             sessions: Mutex::default(),
             idle_sessions: IdleSessions::default(),
+            new_gateways: RecentRelays::default(),
             client_keys: Mutex::default(),
             services: Mutex::default(),
         }))

@@ -1,8 +1,9 @@
 //! The proxy for applications: SOCKS4, SOCKS4a, SOCKS5, HTTP CONNECT and plain HTTP on one port.
-//! Also the socket on which `finchway run` hands connections over.
+//! Also the socket on which `finchway run` hands connections over, and Tor's control protocol.
 //!
 //! It reads each request, and then uses only the public API of `finchway-client`.
 
+mod control;
 mod descriptors;
 mod handover;
 mod http;
@@ -18,6 +19,7 @@ mod socks5;
 mod tasks;
 
 pub use self::{
+    control::ControlServer,
     handover::{Handover, HandoverAddress, HandoverConnection, HandoverServer},
     outcomes::{OUTCOME_COMMAND, UNKNOWN_STREAM_REPLY},
     proxy::Proxy,

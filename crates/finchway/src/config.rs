@@ -30,7 +30,7 @@ pub use self::{
 };
 
 /// The keys that a daemon reads only when it starts.
-const STARTUP_KEYS: [&str; 10] = [
+const STARTUP_KEYS: [&str; 11] = [
     "data_directory",
     "metrics_listen",
     "testing_network",
@@ -38,6 +38,7 @@ const STARTUP_KEYS: [&str; 10] = [
     "listen",
     "capacity_test_interval",
     "socks_listen",
+    "control_socket",
     "scheduler",
     "worker_threads",
     "history_file",

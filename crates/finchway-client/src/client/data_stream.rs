@@ -7,7 +7,7 @@ use std::{
     task::{Context, Poll},
 };
 
-use finchway_protocol::message::{Target, TargetKind};
+use finchway_protocol::message::Target;
 use finchway_transport::LocalStream;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -15,9 +15,7 @@ use tokio::{
 };
 
 use super::ClientCore;
-use crate::{
-    driver::StreamTask, failure::StreamFailure, options::StreamOptions, target::create_target,
-};
+use crate::{driver::StreamTask, failure::StreamFailure, options::StreamOptions};
 
 type ResultCell = SetOnce<Result<(), StreamFailure>>;
 
@@ -37,7 +35,7 @@ impl ClientCore {
         port: u16,
         options: &StreamOptions,
     ) -> Result<DataStream, StreamFailure> {
-        let target = create_target(host, port, TargetKind::Connect)?;
+        let target = self.create_connect_target(host, port)?;
         self.open_data_stream(target, options).await
     }
 

@@ -1,10 +1,16 @@
 //! Publishing hidden services, and the keys with which this client uses private ones.
 
 use finchway_directory::hidden::ServiceName;
-use finchway_protocol::handshake::OnionKey;
+use finchway_protocol::{
+    handshake::OnionKey,
+    message::{Target, TargetKind},
+};
 
 use super::ClientCore;
-use crate::hidden::{Service, ServiceError, ServiceOptions, ServiceStatus};
+use crate::{
+    hidden::{Service, ServiceError, ServiceOptions, ServiceStatus},
+    target::{TargetError, canonicalize_host, create_target},
+};
 
 impl ClientCore {
     /// Starts to publish a hidden service, and returns at once. The client accepts no connection for
@@ -15,6 +21,29 @@ impl ClientCore {
             true => Err(ServiceError::ShuttingDown),
             false => self.0.hidden.start_service(options),
         }
+    }
+
+    /// Makes `LABEL.onion` mean `LABEL.finch`, for programs that append the suffix themselves.
+    pub fn set_onion_alias(&self, is_enabled: bool) {
+        self.0.requests.lock().has_onion_alias = is_enabled;
+    }
+
+    /// Returns the target of a connection. Any other `.onion` name remains an error.
+    pub(super) fn create_connect_target(
+        &self,
+        host: &str,
+        port: u16,
+    ) -> Result<Target, TargetError> {
+        let alias = canonicalize_host(host)
+            .and_then(|host| {
+                Some(format!(
+                    "{}.finch",
+                    host.trim_end_matches('.').strip_suffix(".onion")?
+                ))
+            })
+            .filter(|host| ServiceName::parse_host(host).is_some())
+            .filter(|_| self.0.requests.lock().has_onion_alias);
+        create_target(alias.as_deref().unwrap_or(host), port, TargetKind::Connect)
     }
 
     pub fn get_service_statuses(&self) -> Vec<ServiceStatus> {

@@ -1,12 +1,9 @@
 //! Streams whose application is at the other end of a TCP socket, as behind a proxy.
 
-use finchway_protocol::message::TargetKind;
 use tokio::net::TcpStream;
 
 use super::ClientCore;
-use crate::{
-    driver::StreamTask, failure::StreamFailure, options::StreamOptions, target::create_target,
-};
+use crate::{driver::StreamTask, failure::StreamFailure, options::StreamOptions};
 
 /// An application's connection, after its request has been read.
 pub struct SocketHandover {
@@ -41,7 +38,7 @@ impl ClientCore {
         handover: SocketHandover,
     ) -> SocketStream {
         let mut socket = Some(handover.socket);
-        let target = create_target(host, port, TargetKind::Connect);
+        let target = self.create_connect_target(host, port);
         let result = target.map_err(StreamFailure::from).and_then(|target| {
             self.start_stream(target, options, |data_path, target| {
                 let socket = socket.take().expect("the closure runs once");

@@ -1,6 +1,6 @@
 //! Chooses a client's routes to its third hops, and keeps spare circuits to them.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use finchway_directory::{NetworkView, RelayRecord, Role};
 use finchway_protocol::{frame::CircuitPurpose, identity::Identity};
@@ -18,6 +18,7 @@ use super::{
     builder::{HopFailure, ShortRoute},
     can_link,
     choices::{CLIENT_VANGUARD_RULES, Candidates, ROUTE_COUNT},
+    recent_relays::RecentRelays,
 };
 use crate::{
     error::StreamError, pool::IsolationKey, random::create_rng, route::Relay, status::GuardState,
@@ -33,29 +34,9 @@ const SPARE_PERIOD: Duration = Duration::from_mins(5);
 /// The interval at which closed spares, and failed builds, are replaced.
 const SPARE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
-/// A service can cause any number of circuits, and each new third hop is a chance to learn a vanguard.
-/// So one path uses at most this many third hops per [`THIRD_HOP_PERIOD`].
-const MAX_THIRD_HOPS: usize = 8;
-const THIRD_HOP_PERIOD: Duration = Duration::from_mins(10);
-
-/// What the sessions with one isolation key share: their recent third hops, oldest first.
-#[derive(Default)]
-pub struct ClientPath(Mutex<VecDeque<(Instant, Identity)>>);
-
-impl ClientPath {
-    fn permits_third_hop(&self, relay: Identity) -> bool {
-        let mut hops = self.0.lock();
-        hops.retain(|(time, _)| time.elapsed() < THIRD_HOP_PERIOD);
-        hops.len() < MAX_THIRD_HOPS || hops.iter().any(|(_, hop)| *hop == relay)
-    }
-
-    fn record_third_hop(&self, relay: Identity) {
-        let mut hops = self.0.lock();
-        if hops.iter().all(|(_, hop)| *hop != relay) {
-            hops.push_back((Instant::now(), relay));
-        }
-    }
-}
+/// What the sessions with one isolation key share: their third hops. A service can cause any number of
+/// circuits, so there are at most eight in ten minutes.
+pub type ClientPath = RecentRelays<8, 10>;
 
 /// The relays that a new route should not have.
 #[derive(Clone, Default)]
@@ -130,9 +111,8 @@ impl HiddenNode {
         next_hop: &RelayRecord,
         avoidance: &Avoidance,
     ) -> Result<ClientRoute, StreamError> {
-        let is_third_hop = |relay: &RelayRecord| {
-            can_link(relay, next_hop) && path.permits_third_hop(relay.identity)
-        };
+        let is_third_hop =
+            |relay: &RelayRecord| can_link(relay, next_hop) && path.permits_relay(relay.identity);
         let relays = self.draw_client_route(view, is_third_hop, Some(next_hop), avoidance)?;
         let compute_cost = |relays: &ShortRoute| {
             let costs = relays
@@ -155,7 +135,7 @@ impl HiddenNode {
             Some((relays, circuit)) => (relays, Some(circuit)),
             None => (relays, None),
         };
-        path.record_third_hop(relays[2].identity);
+        path.record_relay(relays[2].identity);
         match spares.deadline.replace(Instant::now() + SPARE_PERIOD) {
             Some(_) => self.spares.demand_changed.notify_one(),
             None => drop(self.tasks.spawn_task(self.clone().keep_spares())),

@@ -1,6 +1,9 @@
 //! The keys that are particular to each kind of daemon.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::{
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    path::PathBuf,
+};
 
 use finchway_client::{ClientSettings, EndpointAddress, Isolation, PathSettings};
 use finchway_config::{
@@ -123,6 +126,9 @@ pub struct ClientConfig {
     endpoints: Vec<EndpointEntry>,
     #[serde(default)]
     services: Vec<ServiceEntry>,
+    control_socket: Option<PathBuf>,
+    #[serde(default)]
+    onion_alias: bool,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -142,6 +148,9 @@ pub struct ClientDaemonSettings {
     pub relays: RelayLists,
     pub core: ClientSettings,
     pub services: Vec<ServiceEntry>,
+    pub control_socket: Option<PathBuf>,
+    pub metrics_port: Option<u16>,
+    pub onion_alias: bool,
 }
 
 impl KindConfig for ClientConfig {
@@ -200,6 +209,9 @@ impl KindConfig for ClientConfig {
             relays,
             core,
             services: client.services.clone(),
+            control_socket: (client.control_socket.as_ref()).map(|path| file.resolve_path(path)),
+            metrics_port: config.common.metrics_listen.map(|address| address.0.port()),
+            onion_alias: client.onion_alias,
         })
     }
 

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use finchway_client::ClientCore;
 use finchway_directory::DirectoryHandle;
-use finchway_proxy::{HandoverAddress, HandoverServer, Proxy};
+use finchway_proxy::{ControlServer, HandoverAddress, HandoverServer, Proxy};
 use finchway_storage::DataDirectory;
 use finchway_transport::listener::bind_listener;
 use parking_lot::Mutex;
@@ -24,6 +24,7 @@ const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Client {
     pub(super) core: ClientCore,
     proxy: Proxy,
+    control_server: Option<ControlServer>,
     /// Absent in a client without a data directory.
     services: Option<Arc<HiddenServices>>,
     /// Absent in such a client too.
@@ -37,6 +38,7 @@ impl Client {
         Ok(Self {
             proxy: Proxy::start(core.clone(), listeners)?,
             core,
+            control_server: None,
             services: None,
             handover_server: None,
             name_pins: None,
@@ -97,6 +99,14 @@ impl Daemon for Client {
         let services =
             HiddenServices::start(client.core.clone(), data_directory, &settings.services);
         client.services = Some(services?);
+        client.core.set_onion_alias(settings.onion_alias);
+        if let Some(path) = &settings.control_socket {
+            let proxy_ports = client.proxy.get_addresses().iter().map(SocketAddr::port);
+            let own_ports = proxy_ports.chain(settings.metrics_port).collect();
+            let server = ControlServer::start(client.core.clone(), path, own_ports);
+            client.control_server =
+                Some(server.with_context(|| format!("cannot create control_socket {path:?}"))?);
+        }
         client.core.register_metrics(registry);
         for address in client.proxy.get_addresses() {
             tracing::info!("serving SOCKS and HTTP on port {}", address.port());
@@ -138,6 +148,7 @@ impl Daemon for Client {
         (settings.relays).apply_to(&mut settings.core.paths, |name| pins.get_identity(name))?;
         let entries = services.load_entries(&settings.services)?;
         self.core.reload(&settings.core)?;
+        self.core.set_onion_alias(settings.onion_alias);
         if pins != *current_pins {
             pins.save(data_directory)?;
             *current_pins = pins;

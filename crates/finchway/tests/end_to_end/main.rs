@@ -38,4 +38,5 @@ mod tcp_parity;
 mod testnet_peers;
 mod testnet_run;
 mod testnet_up;
+mod tor_control;
 mod upgrades;

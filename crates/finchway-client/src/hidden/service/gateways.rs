@@ -209,9 +209,12 @@ impl GatewayKeeper {
         };
         let vanguard =
             vanguards.update_member(index, view, &SERVICE_VANGUARD_RULES, &candidates)?;
+        let gateways = self.layers.gateways.list_identities();
         let candidates = Candidates {
             is_allowed: &|relay| {
                 relay.is_gateway()
+                    && (gateways.contains(&relay.identity)
+                        || node.new_gateways.permits_relay(relay.identity))
                     && !node.is_excluded(&relay.identity)
                     && can_link(&vanguard, relay)
             },
@@ -222,6 +225,9 @@ impl GatewayKeeper {
             self.layers
                 .gateways
                 .update_member(index, view, &GATEWAY_RULES, &candidates)?;
+        if !gateways.contains(&gateway.identity) {
+            node.new_gateways.record_relay(gateway.identity);
+        }
         Some([guard.clone(), vanguard, gateway])
     }
 
