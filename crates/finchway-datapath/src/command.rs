@@ -45,8 +45,6 @@ pub enum Command {
 pub enum LinkCommand {
     /// Sends padding, with the priority of a long download, for this long.
     SendPadding(Duration),
-    /// As `SendPadding`, but ends after this many large cells.
-    SendPaddingCells(Duration, usize),
     /// Closes the link once it has had no circuit for this long.
     SetIdleTimeout(Duration),
     Close,

@@ -88,8 +88,6 @@ pub(crate) struct LinkState {
 pub(crate) struct Padding {
     pub flow: FlowId,
     pub until: Instant,
-    /// `None` is unlimited.
-    pub remaining_cell_count: Option<usize>,
 }
 
 impl LinkState {

@@ -16,12 +16,8 @@ impl Engine {
         self.context.now = now;
         match command {
             Command::Link(key, LinkCommand::SendPadding(duration)) => {
-                self.links
-                    .send_padding(key, duration, None, &mut self.context)
+                self.links.send_padding(key, duration, &mut self.context)
             }
-            Command::Link(key, LinkCommand::SendPaddingCells(duration, cell_count)) => self
-                .links
-                .send_padding(key, duration, Some(cell_count), &mut self.context),
             Command::Link(key, LinkCommand::SetIdleTimeout(timeout)) => {
                 if let Some(link) = self.links.get_mut(key) {
                     link.idle_timeout = timeout;

@@ -341,28 +341,6 @@ fn padding_pauses_after_a_low_rate_cell_has_waited() {
 }
 
 #[test]
-fn padding_ends_after_its_cell_count_although_unlimited_padding_preceded_it() {
-    const MIDDLE: usize = 2;
-
-    let mut case = Case::new(&mut Choices(&[]));
-    case.client.open_stream(&mut case.network, EXIT, (1, 1));
-    run_rounds(&mut case, 1000);
-    let shared = case.network.nodes[MIDDLE].shared.clone();
-    let initial_bytes = shared.sum_statistics().sent_bytes;
-    let (worker, link) = case.network.links[&(MIDDLE, EXIT)];
-    let duration = 1500 * ROUND_DURATION;
-    for command in [
-        LinkCommand::SendPadding(duration),
-        LinkCommand::SendPaddingCells(duration, 10),
-    ] {
-        case.network.nodes[MIDDLE].post_command(worker, Command::Link(link, command));
-    }
-    run_rounds(&mut case, 1500);
-    let sent_bytes = shared.sum_statistics().sent_bytes - initial_bytes;
-    assert!((20_480..30_000).contains(&sent_bytes), "{sent_bytes}");
-}
-
-#[test]
 fn low_rate_load_includes_headers_and_an_exits_writes_to_servers() {
     let mut statistics = crate::Statistics::default();
     statistics.record_relayed_cell(512, false, Duration::ZERO);

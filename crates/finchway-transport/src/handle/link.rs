@@ -87,11 +87,6 @@ impl Link {
         self.post_command(LinkCommand::SendPadding(duration));
     }
 
-    /// As [`send_padding`](Self::send_padding), but ends after `cell_count` large cells.
-    pub fn send_padding_cells(&self, duration: Duration, cell_count: usize) {
-        self.post_command(LinkCommand::SendPaddingCells(duration, cell_count));
-    }
-
     /// Replaces the default of two minutes. The time counts from the link's last circuit.
     pub fn set_idle_timeout(&self, timeout: Duration) {
         self.post_command(LinkCommand::SetIdleTimeout(timeout));

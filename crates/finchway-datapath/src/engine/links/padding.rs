@@ -31,14 +31,7 @@ impl Links {
         }
     }
 
-    /// A `cell_count` replaces the cells that still wait, but keeps as many again, so that a full pacer stays in use.
-    pub fn send_padding(
-        &mut self,
-        key: LinkKey,
-        duration: Duration,
-        cell_count: Option<usize>,
-        context: &mut Context,
-    ) {
+    pub fn send_padding(&mut self, key: LinkKey, duration: Duration, context: &mut Context) {
         let Some(link) = self
             .links
             .get_mut(key)
@@ -46,19 +39,17 @@ impl Links {
         else {
             return;
         };
-        let (flow, waiting_cell_count) = match &link.padding {
-            Some(padding) => (padding.flow, padding.remaining_cell_count.unwrap_or(0)),
-            None => {
-                let socket = link.socket_index;
-                let flow =
-                    (context.scheduler).add_flow(socket, FlowClass::Padding, FlowOwner::Padding);
-                (flow, 0)
-            }
+        let flow = match &link.padding {
+            Some(padding) => padding.flow,
+            None => (context.scheduler).add_flow(
+                link.socket_index,
+                FlowClass::Padding,
+                FlowOwner::Padding,
+            ),
         };
         link.padding = Some(Padding {
             flow,
             until: context.now + duration,
-            remaining_cell_count: cell_count.map(|count| count + waiting_cell_count.min(count)),
         });
         let source = Source::Declared(Demand::MAX);
         context
@@ -80,12 +71,8 @@ impl Links {
         context: &mut Context,
     ) -> usize {
         let length = PADDING_FRAME.encode(output);
-        match &mut self.links[key].padding {
-            Some(padding)
-                if padding.remaining_cell_count.is_none_or(|count| count > 1)
-                    && (self.padding_resumes_at..padding.until).contains(&context.now) =>
-            {
-                padding.remaining_cell_count = padding.remaining_cell_count.map(|count| count - 1);
+        match &self.links[key].padding {
+            Some(padding) if (self.padding_resumes_at..padding.until).contains(&context.now) => {
                 context
                     .scheduler
                     .record_service(padding.flow, length, Backlog::Ready, context.now);
