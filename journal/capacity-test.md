@@ -67,6 +67,7 @@ With an authority of 3 Mbit/s they refused every download. All our scenarios had
 | **The authority reports a quarter of its own peak rate, divided by the recent tests. Only a result below that is a capacity** | Chosen |
 
 Both networks now admit all 250 chats and carry 36 to 45 Mbit/s (one run each; 40 without any test). A lower bound only ever raises a controller's rate, a claim follows the controller from there, and a refusal for it starts padding at once.
+A rate for each direction was wrong: behind an authority with a full uplink and a fast downlink, a relay of 5 Mbit/s took 1.1 for its uplink's capacity, because the short replies queued. The slower direction now counts for both.
 The price is that relays which start together beside no faster one get only lower bounds. The figures of the first load below precede this rule; their scenarios have unshaped relays, so it leaves the results conclusive.
 
 ## Verifying a claim

@@ -74,13 +74,6 @@ pub struct TestOffer {
     pub safe_rate: u64,
 }
 
-/// A first test's result at or above these may be the limit of the authority's line, and is only a lower bound.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ConclusiveRates {
-    pub uplink: u64,
-    pub downlink: u64,
-}
-
 /// Measures both directions of the line of the relay that has the key of `connector`, against the
 /// authority of `connection`. The uplink gets at most `max_uplink_rate`.
 pub async fn measure_line(
@@ -98,24 +91,24 @@ pub async fn measure_line(
         let mut uplink = find_plateau(&mut driver, Direction::Send, max_uplink_rate).await?;
         let mut downlink = find_plateau(&mut driver, Direction::Receive, max_rate).await?;
         downlink.is_saturated &= downlink.rate < MAX_CONCLUSIVE_ASYMMETRY * uplink.rate;
-        let conclusive = fetch_conclusive_rates(connector, server, traffic_counter).await?;
-        uplink.is_saturated &= uplink.rate < conclusive.uplink;
-        downlink.is_saturated &= downlink.rate < conclusive.downlink;
+        let conclusive_rate = fetch_conclusive_rate(connector, server, traffic_counter).await?;
+        uplink.is_saturated &= uplink.rate < conclusive_rate;
+        downlink.is_saturated &= downlink.rate < conclusive_rate;
         Ok(LineRates { uplink, downlink })
     };
     limit_time(MAX_TEST_DURATION, test).await
 }
 
-async fn fetch_conclusive_rates(
+async fn fetch_conclusive_rate(
     connector: &Connector,
     server: ServerAddress,
     traffic_counter: Counter,
-) -> io::Result<ConclusiveRates> {
+) -> io::Result<u64> {
     let mut connection = Connection::open(connector, server).await?;
     connection.traffic_counter = Some(traffic_counter);
-    let response = connection.send_request(&Request::GetConclusiveRates, MAX_SMALL_MESSAGE_SIZE);
+    let response = connection.send_request(&Request::GetConclusiveRate, MAX_SMALL_MESSAGE_SIZE);
     match response.await? {
-        Response::ConclusiveRates(rates) => Ok(rates),
+        Response::ConclusiveRate(rate) => Ok(rate),
         response => Err(response.into_error()),
     }
 }

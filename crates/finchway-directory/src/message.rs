@@ -17,7 +17,6 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
     TestOffer,
-    capacity_test::ConclusiveRates,
     codec::{decode_value, deserialize_bounded, encode_value},
     descriptor::SignedDescriptor,
     list::MAX_RELAYS,
@@ -73,7 +72,7 @@ pub enum Request {
     /// Asks an authority, or an authority asks a relay, to answer the chunks of a capacity test on this connection.
     TestCapacity,
     /// A relay asks whether the authority's line may have limited its test.
-    GetConclusiveRates,
+    GetConclusiveRate,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -117,7 +116,8 @@ pub enum Response {
         Vec<RelayHistory>,
     ),
     TestOffer(TestOffer),
-    ConclusiveRates(ConclusiveRates),
+    /// A first test's result of at least this rate may be the authority's limit, and is only a lower bound.
+    ConclusiveRate(u64),
 }
 
 /// A relay's age and downtime. The resolution keeps an authority's file from changing in every epoch.

@@ -119,9 +119,9 @@ impl RequestHandler for AuthorityState {
                 .lock()
                 .record_withdrawal(identity, Instant::now()),
             (Request::GetAddress, _) => return Ok(Response::Address(peer.address)),
-            (Request::GetConclusiveRates, Some(_)) => {
-                let rates = self.test_allowance.lock().compute_conclusive_rates();
-                return Ok(Response::ConclusiveRates(rates));
+            (Request::GetConclusiveRate, Some(_)) => {
+                let rate = self.test_allowance.lock().compute_conclusive_rate();
+                return Ok(Response::ConclusiveRate(rate));
             }
             (Request::GetHistories, _) if self.server.is_authority(peer) => {
                 let histories = self

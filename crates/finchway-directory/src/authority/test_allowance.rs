@@ -13,8 +13,8 @@ use super::test_traffic::TestTraffic;
 use crate::{
     address::get_host_network,
     capacity_test::{
-        ConclusiveRates, FIRST_TEST_CONNECTION_COUNT, MAX_FIRST_BYTES, MAX_TEST_DURATION,
-        TestGrant, TestMeter, TestOffer,
+        FIRST_TEST_CONNECTION_COUNT, MAX_FIRST_BYTES, MAX_TEST_DURATION, TestGrant, TestMeter,
+        TestOffer,
     },
 };
 
@@ -77,8 +77,8 @@ impl TestAllowance {
         })
     }
 
-    pub fn compute_conclusive_rates(&self) -> ConclusiveRates {
-        self.traffic.lock().compute_conclusive_rates(Instant::now())
+    pub fn compute_conclusive_rate(&self) -> u64 {
+        self.traffic.lock().compute_conclusive_rate(Instant::now())
     }
 
     fn charge_connection(&mut self, host: IpNet, now: Instant) -> io::Result<()> {

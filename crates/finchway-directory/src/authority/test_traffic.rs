@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
 
-use crate::capacity_test::{ConclusiveRates, FIRST_TEST_CONNECTION_COUNT, MAX_TEST_DURATION};
+use crate::capacity_test::{FIRST_TEST_CONNECTION_COUNT, MAX_TEST_DURATION};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Allows for unequal shares, and for a peak that buffers have inflated.
@@ -40,14 +40,13 @@ impl TestTraffic {
         }
     }
 
-    pub fn compute_conclusive_rates(&mut self, now: Instant) -> ConclusiveRates {
+    /// The slower direction counts, because a queue in either one shrinks the window of every test.
+    pub fn compute_conclusive_rate(&mut self, now: Instant) -> u64 {
         self.forget_connections(now);
         let test_count = self.start_times.len().div_ceil(FIRST_TEST_CONNECTION_COUNT);
         let divisor = INTERVAL.as_secs_f64() * SHARE_DIVISOR * test_count.max(1) as f64;
-        let [uplink, downlink] = self
-            .peak_byte_counts
-            .map(|count| (count as f64 / divisor) as u64);
-        ConclusiveRates { uplink, downlink }
+        let [received_bytes, sent_bytes] = self.peak_byte_counts;
+        (received_bytes.min(sent_bytes) as f64 / divisor) as u64
     }
 
     fn forget_connections(&mut self, now: Instant) {
@@ -67,9 +66,8 @@ mod tests {
             traffic.record_bytes(1000, 2000, started_at + Duration::from_millis(index));
         }
         let rates = [1, 60].map(|seconds| {
-            let rates = traffic.compute_conclusive_rates(started_at + Duration::from_secs(seconds));
-            (rates.uplink, rates.downlink)
+            traffic.compute_conclusive_rate(started_at + Duration::from_secs(seconds))
         });
-        assert_eq!(rates, [(50_000, 100_000), (250_000, 500_000)]);
+        assert_eq!(rates, [50_000, 250_000]);
     }
 }
