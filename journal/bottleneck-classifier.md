@@ -103,3 +103,20 @@ The cost on slow lines, with 15 s of load on Linux 6.12. Each cell has the exces
 
 Two seeds cannot show whether the 2% of goodput on two of the symmetric lines is real. It took `symmetric-uploads` from 91% and 90% of its uplink to 90% and 88%.
 We first blamed the classifier for `distant-links`, which had 82 to 106 ms a few commits earlier. A build of the parent commit showed that the rise was older.
+
+Against the parent commit, with 10 s of load and four new seeds: the excess p99 of `random` networks was 11.1, 12.7, 29.1 and 11.7 ms before, and 10.7, 13.6, 24.2 and 11.4 after, at goodputs within 2%.
+`slow-client` had 20 to 148 ms before and 21 to 98 after, with one miss of P3 each. `symmetric-50` had 5.7 to 7.6 ms afterwards, at 40.7 Mbit/s; two earlier runs had 5.8 and 6.2.
+
+## Ablation
+
+Each rule of the downlink's classification was switched off alone, in the three matrices above and the model's tests.
+
+| Rule | Without it | Verdict |
+|---|---|---|
+| The limit keeps 80% of the highest input until every source has delay | One case of false delay fell from 1.00 to 0.95. Five of eight runs on real daemons were identical; `exit-delay-spike` lost 0.02 Mbit/s in one, and `many-links:fq_codel` 0.07 and 0.3 | Deleted |
+| The mean delay of the links' bytes, beside the median | Two tests fail, and a slow line with a queue per flow loses up to 6% | Kept |
+| Doubt below 85% of the known rate | The honest link falls to 0.51 | Kept |
+| No priority without doubt | Three tests fail, and honest queues grow from 7 to 18 ms | Kept |
+| The other sources keep a quarter; doubt ends when a bypassing source meets the queue | No change | Kept. Both are for an honest line that has fallen, which the matrices lack |
+
+The estimators' own rules, and the uplink's, were not ablated.

@@ -38,6 +38,17 @@ In the model, 12 to 32 of 600 intervals of 0.1 s then have loss behind a bucket 
 With real TCP and an untested line, that rule never applied: Reno halved its window first, the pacer was no longer the limit, and the controller stayed in its first phase at 1.5 times the line. Chat gained 41 to 235 ms in five runs.
 Acting on loss without load, and measuring the mean rate between two losses, changed nothing in those traces, and failed a model's test of a line that slows. We removed both.
 
+With a tested line, the test itself reads 13 to 53% too much, because of the bucket. The bucket also passes that estimate between any two losses, so the lower measurements are undone.
+
+| Variant, with a tested line | Excess p99, ms | Mbit/s |
+|---|---|---|
+| Without the slow rise | 48, 54, 118 | 16.2 to 16.4 |
+| **With it** | 48, 54, 60 | 16.4 |
+| Three measurements by loss replace the estimate for good | 27, 33, 50 | 13.8 to 15.1 |
+
+The last variant measured 10% too little, and loss recoveries that looked like queues kept ending its slow rise. We did not keep it, so this remains a known issue.
+The slow rise changed only one of those runs. It stays for relays with many links, where one halved window leaves the pacer as the limit, as in the model; no such run was made.
+
 ## Early packets
 
 If 2% of a middle's packets took a route 10 ms shorter, 0.3.0 lost 60% of its goodput in most of a prototype's runs, and in one of our two (5.5 and 14.0 Mbit/s).

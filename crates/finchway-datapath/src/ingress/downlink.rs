@@ -34,11 +34,6 @@ const FORWARDED_FRACTION: f64 = 0.85;
 /// A link with this fraction of the input matters to the latency of many circuits.
 const LARGE_LINK_FRACTION: f64 = 0.03;
 
-/// The limit keeps this fraction of the highest sustained input, until every source has this many
-/// seconds of delay. So peers that agree on a false delay limit only themselves.
-const PROVEN_FRACTION: f64 = 0.8;
-const UNANIMOUS_DELAY: f64 = 0.004;
-
 pub(super) const SERVER_SOURCE: usize = 0;
 
 #[derive(Clone, Copy, Debug)]
@@ -110,7 +105,6 @@ struct State {
     updated_at: Instant,
     estimator: Estimator,
     agreement: DelayAgreement,
-    proven_rate: f64,
     bypass: Bypass,
 }
 
@@ -130,7 +124,6 @@ impl Downlink {
                 updated_at: now,
                 estimator: Estimator::new(0.0, now),
                 agreement: DelayAgreement::default(),
-                proven_rate: 0.0,
                 bypass: Bypass::new(now),
             }),
             total_bytes: AtomicU64::new(0),
@@ -295,18 +288,12 @@ impl State {
         self.estimator.update_limit(total_bytes, delay, now);
         self.estimator.record_link_delay(longest_delay);
         let limit = self.estimator.get_limit();
-        if !self.estimator.has_queue() {
-            self.proven_rate = self.proven_rate.max(self.estimator.get_sustained_rate());
-        } else if samples.iter().all(|sample| sample.delay > UNANIMOUS_DELAY) {
-            self.proven_rate = self.proven_rate.min(limit);
-        }
         (self.bypass).record_response(delay.unwrap_or(0.0), &self.estimator, now);
         self.budget.shared_delay = delay.filter(|_| limit >= self.get_limit()).unwrap_or(0.0);
     }
 
     fn get_limit(&self) -> f64 {
-        let limit = self.estimator.get_limit();
-        (self.bypass).raise_limit(limit.max(PROVEN_FRACTION * self.proven_rate))
+        self.bypass.raise_limit(self.estimator.get_limit())
     }
 }
 
