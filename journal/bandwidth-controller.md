@@ -70,6 +70,9 @@ The same dip at a client recovered in 1 to 3.5 s with or without 1 and 3. At a m
 
 A dip that outlasts the remembered peak is a settled rate. After it the next probe can take 20 s, as in the trace above.
 
+**A rare stall remains untraced.** In one run of 22 and one of 20, on two builds, `exit-delay-spike` stayed flat at about half to 60% of its line for 12 s after the spike. In the second, no pacer and no node-wide limit was the constraint.
+The suspect is the middle's limit for that one link, which was not logged: by reading, a limit of which 85 to 94% is used neither rises nor expires. A later build that logged it had at least 2.85 Mbit/s in all 90 runs, so we changed nothing.
+
 ### Cost on slow lines
 
 Chat's excess p99 in ms, and the total Mbit/s. One worker. The machine allowed only one or two seeds of the first five.
