@@ -51,6 +51,9 @@ const RESTORATION_INTERVAL: Duration = Duration::from_secs(1);
 /// servers would each add a first flight to it. Plain TCP overflows the downlink for at least as long.
 const SURGE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The segments of one flight follow each other within this time. Linux delays an ACK for 40 ms.
+const MAX_SEGMENT_GAP: Duration = Duration::from_millis(10);
+
 /// Most interactive answers are no larger.
 const SMALL_ANSWER_BYTES: usize = 3 * SEGMENT_PAYLOAD_BYTES;
 
@@ -353,8 +356,15 @@ impl ServerWindows {
                 // The ACK would cover a segment that may end the message.
                 return Ok(None);
             }
-            // A message can also end in a full segment.
-            if flow.has_message_ended(buffer) || !self.budget.is_loaded() {
+            // A message can also end in a full segment. After a first flight, that looks like a wait
+            // for this ACK, and a loaded line cannot afford to widen every such window.
+            let is_certain = flow.has_message_ended(buffer) || !self.budget.is_loaded();
+            if is_certain || flow.answer_bytes < FIRST_FLIGHT_BYTES {
+                let ack_at = flow.active_at.unwrap_or(now) + MAX_SEGMENT_GAP;
+                if !is_certain && now < ack_at {
+                    self.timers.push(Reverse((ack_at, flow.key)));
+                    return Ok(None);
+                }
                 buffer.widen_window(socket, FIRST_WINDOW_BYTES)?;
             }
         }

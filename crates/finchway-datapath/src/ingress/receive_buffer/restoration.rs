@@ -107,9 +107,8 @@ impl ReceiveBuffer {
     ) -> io::Result<usize> {
         self.retaining_window_bytes = None;
         if socket.can_withdraw_window() {
-            if window_bytes < FIRST_WINDOW_BYTES {
-                self.shrinkage = Shrinkage::Possible;
-            }
+            // Even a large window can overflow its buffer, which lowers `rcv_ssthresh`.
+            self.shrinkage = Shrinkage::Possible;
             self.resize_for_read(socket, window_bytes, is_arriving)?;
         } else if window_bytes <= MAX_DOUBLED_BYTES && self.can_retain_unread_bytes(socket) {
             self.retaining_window_bytes = Some(window_bytes);

@@ -47,14 +47,18 @@ fn a_worker_that_is_short_of_cpu_takes_its_lateness_for_no_queue() {
 
 #[test]
 fn a_window_that_closed_long_ago_waits_for_the_budget() {
-    let mut exit = Exit::new();
+    check_long_closed_windows(Exit::with_privilege(true), 0.95);
+    check_long_closed_windows(Exit::new(), 0.88);
+}
+
+fn check_long_closed_windows(mut exit: Exit, min_utilization: f64) {
     exit.circuit_rate = 0;
     (0..50).for_each(|_| _ = exit.send_request(10, ENDLESS));
     exit.run_for(5000);
     exit.circuit_rate = ENDLESS;
     let (utilization, max_queue) = exit.measure_second();
     assert!(
-        utilization > 0.95 && max_queue < 15.0,
+        utilization > min_utilization && max_queue < 15.0,
         "{utilization} {max_queue}"
     );
 }
