@@ -154,11 +154,6 @@ impl WindowBudget {
         shared.update_rate(now);
     }
 
-    /// Applies the limits of a loaded downlink until the next [`Self::set_rate`].
-    pub fn anticipate_load(&mut self, now: Instant) {
-        self.set_rate(self.rate, self.is_measured, true, now);
-    }
-
     /// Returns what a turn waits for, which is also the least window of a transfer.
     pub fn get_step_bytes(&self) -> usize {
         ((self.rate * STEP_DURATION) as usize)

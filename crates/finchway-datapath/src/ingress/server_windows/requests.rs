@@ -59,9 +59,6 @@ impl ServerWindows {
                         is_first: flow.answer_bytes == 0,
                         can_withdraw_window: socket.can_withdraw_window(),
                     });
-                    if self.has_backlog(now) {
-                        self.budget.anticipate_load(now);
-                    }
                 } else if has_paused || follows_narrowed_answer || flow.has_message_ended(buffer) {
                     // Turns leave a gap for an answer like the previous one. A correction afterwards
                     // would take a round trip.
