@@ -130,4 +130,4 @@ The test of a lost window update went with its mechanism. `failover-no-fault:los
 ## Open
 
 - Withdrawn and narrowed windows cut late replies. [Window restoration](window-restoration.md) ended that.
-- The rules were not switched off one by one after the last repairs, and the CPU time of a busy exit was not measured.
+- [The busy exit](busy-exit.md) has the CPU time, and the effect of each rule.

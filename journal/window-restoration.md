@@ -80,5 +80,18 @@ Such an exit now reads `tcpi_rcv_wnd` once the server is silent, and sends a cha
 
 ## Open
 
-The last cell above. To take every full segment for the last under load, or to keep `rcv_ssthresh` at two first flights, lets each request bring 52 to 58 kB instead of 36.
-By calculation, the gap of `staggered-wake` without the privilege would then rise from 0.7 s to about 1 s. We ran neither.
+An exit without the privilege still cuts some pushed replies. A later test, on an exit that had measured its line and with a load average of 50 on the host, found two causes. Each row is one run at each of 50, 100 and 200 Mbit/s.
+
+| Build | Cut after 360 simultaneous downloads | Narrow after 120 short messages of whole segments | Gap of `staggered-wake` |
+|---|--:|--:|--:|
+| As above | 5 | 12 | 0.66 to 0.73 s |
+| Widen after any 10 ms of silence (only downloads of whole segments, and at 20, 50 and 200 Mbit/s) | 5 | 17 | 1.1 s to over 2 s, in 12 of 12 runs |
+| Do that only within the first flight. Shrink only behind a closed window and never below 36 kB, and discard retained bytes in every turn | 15 | 0 | 0.74 to 0.77 s |
+| Discard them rarely again, and delay a turn by two segments' time | 6 | 0 | Not run |
+
+- **A message of whole segments** looks like a server that waits for an ACK. Widening after every silence feeds itself, since each flight ends in one, and no window ever closes. We kept the rule only within the first flight.
+  It lowers the use of the line in the unit test of long-closed windows to 90% without the privilege, so that test's limit is 88% there.
+- **`rcv_ssthresh` falls to 3 to 13 kB near the end of a download**, with the counter `PruneCalled` rising in earlier runs. We guessed at a segment that arrives while the buffer is smaller than its content, but neither guard against that helped, so both were dropped.
+  The cause is not traced. Some values recur exactly, such as 12,559, and fit a buffer of 36,000 bytes that has just been collapsed. An exit with the privilege checks that threshold after every transfer.
+
+Untried: keeping `rcv_ssthresh` at two first flights, which lets each request bring 58 kB instead of 36; and `SO_RESERVE_MEM` where a memory cgroup exists.
