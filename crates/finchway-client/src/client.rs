@@ -3,6 +3,7 @@
 mod bootstrap;
 mod control;
 mod data_stream;
+mod datagram_flow;
 mod hidden_services;
 mod lookup;
 mod opening;
@@ -25,6 +26,7 @@ use tokio::{sync::broadcast, time::timeout};
 
 pub use self::{
     data_stream::DataStream,
+    datagram_flow::DatagramFlow,
     socket_stream::{SocketHandover, SocketStream},
 };
 use crate::{

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use finchway_protocol::message::Target;
+use finchway_protocol::message::{Target, TargetKind};
 
 use crate::route::{ExitTarget, Hop};
 
@@ -21,10 +21,10 @@ impl Destination {
     pub fn from_target(target: &Target, endpoints: &HashMap<String, Arc<Hop>>) -> Option<Self> {
         match get_endpoint_name(&target.host) {
             Some(name) => endpoints.get(&name).cloned().map(Self::Endpoint),
-            None => Some(Self::Server(ExitTarget::new(
-                target.host.parse().ok(),
-                target.port,
-            ))),
+            None => Some(Self::Server(ExitTarget {
+                is_datagram: target.kind == TargetKind::Datagram,
+                ..ExitTarget::new(target.host.parse().ok(), target.port)
+            })),
         }
     }
 

@@ -27,6 +27,8 @@ pub enum StreamError {
     NoExit,
     #[error("no exit policy allows the destination")]
     ExitPolicy,
+    #[error("no exit's datagram_policy allows UDP to the destination")]
+    DatagramPolicy,
     #[error(
         "an allowed guard, middle or exit is missing, or no three differ in family and subnet and \
          share an IP version"

@@ -58,9 +58,10 @@ fn classify_error(error: StreamError) -> FailureKind {
     use StreamError as Error;
 
     match error {
-        Error::ExitPolicy | Error::NotAuthorized | Error::ServiceNotAuthorized => {
-            FailureKind::NotPermitted
-        }
+        Error::ExitPolicy
+        | Error::DatagramPolicy
+        | Error::NotAuthorized
+        | Error::ServiceNotAuthorized => FailureKind::NotPermitted,
         Error::HostNotFound
         | Error::HostUnreachable
         | Error::ResolverFailed

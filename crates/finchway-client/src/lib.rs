@@ -27,7 +27,7 @@ mod status;
 mod target;
 mod tasks;
 
-pub use client::{ClientCore, ClientError, DataStream, SocketHandover, SocketStream};
+pub use client::{ClientCore, ClientError, DataStream, DatagramFlow, SocketHandover, SocketStream};
 pub use error::StreamError;
 pub use event::ClientEvent;
 pub use failure::{FailureKind, StreamFailure};

@@ -38,6 +38,8 @@ pub struct ExitTarget {
     pub port: u16,
     /// An exit has reported that the name has only IPv6 addresses.
     pub is_ipv6_name: bool,
+    /// The exit's `datagram_policy` applies instead of its `exit_policy`.
+    pub is_datagram: bool,
 }
 
 /// The node at which a stream's circuits end.
@@ -98,12 +100,14 @@ impl ExitTarget {
             address,
             port,
             is_ipv6_name: false,
+            is_datagram: false,
         }
     }
 
     pub fn may_be_allowed_by(self, exit: &RelayRecord) -> bool {
         match self.port {
             0 => exit.roles.exit && exit.exit_policy.has_accept_rule(),
+            port if self.is_datagram => exit.may_send_datagrams_to(self.address, port),
             port => exit.may_exit_to(self.address, port),
         }
     }
@@ -123,7 +127,11 @@ impl ExitTarget {
                     true => Ipv6Addr::UNSPECIFIED.into(),
                     false => Ipv4Addr::UNSPECIFIED.into(),
                 };
-                exit.exit_policy.allows_address_family(family, self.port)
+                let policy = match self.is_datagram {
+                    true => &exit.details.decode_datagram_policy(),
+                    false => &exit.exit_policy,
+                };
+                policy.allows_address_family(family, self.port)
             }
         }
     }

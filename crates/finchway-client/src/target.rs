@@ -15,6 +15,8 @@ pub enum TargetError {
     OnionName,
     #[error("an endpoint has no IP address")]
     EndpointLookup,
+    #[error("endpoints and hidden services accept no UDP")]
+    EndpointDatagram,
     #[error("no exit policy allows port 0")]
     ZeroPort,
 }
@@ -23,12 +25,15 @@ pub enum TargetError {
 pub fn create_target(host: &str, port: u16, kind: TargetKind) -> Result<Target, TargetError> {
     let host = canonicalize_host(host).ok_or(TargetError::InvalidHost)?;
     let is_connect = kind == TargetKind::Connect;
+    let is_datagram = kind == TargetKind::Datagram;
     let is_endpoint = get_endpoint_name(&host).is_some();
     if is_onion_name(&host) {
         Err(TargetError::OnionName)
+    } else if is_datagram && is_endpoint {
+        Err(TargetError::EndpointDatagram)
     } else if !is_connect && is_endpoint {
         Err(TargetError::EndpointLookup)
-    } else if is_connect && !is_endpoint && port == 0 {
+    } else if (is_connect || is_datagram) && !is_endpoint && port == 0 {
         Err(TargetError::ZeroPort)
     } else {
         Ok(Target { host, port, kind })
@@ -81,6 +86,16 @@ mod tests {
         let find_error = |host| create_target(host, 0, TargetKind::Connect).err();
         assert_eq!(find_error("home.finch"), None);
         assert_eq!(find_error("home.test"), Some(TargetError::ZeroPort));
+    }
+
+    #[test]
+    fn rejects_datagrams_to_an_endpoint_or_to_port_0() {
+        let find_error = |host, port| create_target(host, port, TargetKind::Datagram).err();
+        assert_eq!(
+            find_error("a.finch", 1),
+            Some(TargetError::EndpointDatagram)
+        );
+        assert_eq!(find_error("a.test", 0), Some(TargetError::ZeroPort));
     }
 
     #[test]

@@ -9,7 +9,7 @@ use serde::{
 };
 
 /// Leaves room for a post-quantum public key.
-const MAX_UNKNOWN_FIELDS_SIZE: usize = 2048;
+pub const MAX_UNKNOWN_FIELDS_SIZE: usize = 2048;
 
 /// The fields that later releases add to a record or an entry. This release compares, hashes and
 /// forwards them as opaque bytes. The pointer keeps an empty value small, since each slot has one.
@@ -20,6 +20,16 @@ pub struct UnknownFields(Option<Arc<FieldBytes>>);
 struct FieldBytes(
     #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_UNKNOWN_FIELDS_SIZE>")] Vec<u8>,
 );
+
+impl UnknownFields {
+    pub fn from_value(value: &impl Serialize) -> Self {
+        Self(Some(Arc::new(FieldBytes(encode_value(value)))))
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.as_ref().map_or(&[], |bytes| &bytes.0)
+    }
+}
 
 pub fn encode_value(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
     postcard::to_vec(value).expect("directory documents have an encoding")

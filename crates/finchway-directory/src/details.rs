@@ -1,10 +1,13 @@
-//! The parts of a record that do not affect a path: the operator's text and the capabilities.
+//! The parts of a record that later releases can extend: the operator's text, the capabilities and
+//! the optional fields.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DirectoryError, Roles,
-    codec::{UnknownFields, deserialize_bounded, deserialize_text},
+    DirectoryError, ExitPolicy, Roles,
+    codec::{
+        MAX_UNKNOWN_FIELDS_SIZE, UnknownFields, decode_value, deserialize_bounded, deserialize_text,
+    },
 };
 
 const MAX_NICKNAME_LENGTH: usize = 32;
@@ -32,6 +35,13 @@ pub struct RelayDetails {
     pub(crate) unknown_fields: UnknownFields,
 }
 
+/// The start of a record's `unknown_fields`, which release 0.3.0 forwards without reading them.
+#[derive(Serialize, Deserialize)]
+struct OptionalFields {
+    #[serde(deserialize_with = "ExitPolicy::deserialize_summary")]
+    datagram_policy: ExitPolicy,
+}
+
 impl Default for RelayDetails {
     fn default() -> Self {
         Self::new("", "")
@@ -56,6 +66,21 @@ impl RelayDetails {
         self
     }
 
+    /// Publishes a summary of `policy`, unless it accepts nothing.
+    pub fn with_datagram_policy(mut self, policy: &ExitPolicy) -> Self {
+        if policy.has_accept_rule() {
+            let datagram_policy = policy.to_summary();
+            self.unknown_fields = UnknownFields::from_value(&OptionalFields { datagram_policy });
+        }
+        self
+    }
+
+    /// Returns a summary that may accept more than the exit does. An absent or malformed one accepts nothing.
+    pub fn decode_datagram_policy(&self) -> ExitPolicy {
+        let fields = decode_value::<OptionalFields>(self.unknown_fields.as_bytes());
+        fields.map_or(ExitPolicy::REJECT_ALL, |fields| fields.datagram_policy)
+    }
+
     /// Returns whether a relay with these details and `roles` is a gateway of hidden services.
     pub fn is_gateway(&self, roles: Roles) -> bool {
         roles.middle && self.capabilities.contains(&GATEWAY_CAPABILITY)
@@ -77,6 +102,16 @@ impl RelayDetails {
     }
 
     pub(crate) fn validate(&self) -> Result<(), DirectoryError> {
+        let size = self.unknown_fields.as_bytes().len();
+        if size > MAX_UNKNOWN_FIELDS_SIZE {
+            return Err(DirectoryError::InvalidSetting {
+                key: "datagram_policy",
+                cause: format!(
+                    "needs {size} bytes in the directory, expected at most \
+                     {MAX_UNKNOWN_FIELDS_SIZE}; use fewer rules"
+                ),
+            });
+        }
         validate_text("nickname", &self.nickname, MAX_NICKNAME_LENGTH)?;
         validate_text("contact", &self.contact, MAX_CONTACT_LENGTH)
     }

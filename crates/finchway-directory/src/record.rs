@@ -38,17 +38,30 @@ impl RelayRecord {
     /// Returns whether this relay is an exit that may accept the destination. `address` is `None`
     /// for a hostname, which only the exit resolves.
     pub fn may_exit_to(&self, address: Option<IpAddr>, port: u16) -> bool {
+        self.may_allow_destination(&self.exit_policy, address, port)
+    }
+
+    /// Like [`Self::may_exit_to`], for UDP.
+    pub fn may_send_datagrams_to(&self, address: Option<IpAddr>, port: u16) -> bool {
+        self.may_allow_destination(&self.details.decode_datagram_policy(), address, port)
+    }
+
+    fn may_allow_destination(
+        &self,
+        policy: &ExitPolicy,
+        address: Option<IpAddr>,
+        port: u16,
+    ) -> bool {
         self.roles.exit
             && match address {
-                None => self.exit_policy.allows_some_address(port),
+                None => policy.allows_some_address(port),
                 Some(address) => {
                     let own_addresses = Vec::from_iter(
                         self.addresses
                             .iter()
                             .map(|own| own.ip().to_canonical().into()),
                     );
-                    self.exit_policy
-                        .may_allow_destination((address, port).into(), &own_addresses)
+                    policy.may_allow_destination((address, port).into(), &own_addresses)
                 }
             }
     }

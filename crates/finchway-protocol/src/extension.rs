@@ -26,6 +26,8 @@ pub enum Extension {
     HiddenServices = 8,
     /// Of a link: [`Frame::Readmit`](crate::frame::Frame::Readmit).
     Readmit = 12,
+    /// Of a circuit: [`TargetKind::Datagram`](crate::message::TargetKind::Datagram).
+    Datagrams = 16,
 }
 
 /// Who negotiates an extension.
@@ -41,7 +43,7 @@ impl Extension {
     pub fn get_scope(self) -> ExtensionScope {
         match self {
             Self::Surplus | Self::Demote | Self::Deactivate | Self::Readmit => ExtensionScope::Link,
-            Self::MoveRequest | Self::HiddenServices => ExtensionScope::Circuit,
+            Self::MoveRequest | Self::HiddenServices | Self::Datagrams => ExtensionScope::Circuit,
         }
     }
 }

@@ -356,7 +356,11 @@ mod tests {
     fn both_sides_get_the_circuit_extensions_that_they_share() {
         let key = OnionKey::generate();
         let (all, none) = (ExtensionSet::all(), ExtensionSet::default());
-        let shared = ExtensionSet::from_iter([Extension::MoveRequest, Extension::HiddenServices]);
+        let shared = ExtensionSet::from_iter([
+            Extension::MoveRequest,
+            Extension::HiddenServices,
+            Extension::Datagrams,
+        ]);
         for (offered, supported, expected) in
             [(all, all, shared), (all, none, none), (none, all, none)]
         {

@@ -51,6 +51,8 @@ pub enum TargetKind {
     Resolve = 1,
     /// Looks up the name of the address `host`.
     ResolvePointer = 2,
+    /// Opens a connected UDP socket. The stream's bytes are records, one per datagram.
+    Datagram = 3,
     /// At a store: fetches or uploads the descriptor of the blinded key `host`.
     Descriptor = 4,
 }
@@ -77,6 +79,11 @@ impl Target {
             port,
             kind: TargetKind::Connect,
         }
+    }
+
+    /// Returns the extension without which no open may have this target.
+    pub fn get_extension(&self) -> Option<Extension> {
+        (self.kind == TargetKind::Datagram).then_some(Extension::Datagrams)
     }
 }
 
@@ -279,6 +286,9 @@ impl<'a> Message<'a> {
             Self::Protect(_) | Self::MoveRequest(_) => Some(Extension::MoveRequest),
             Self::Control(Listen(_) | Incoming(_) | Accept(_) | Authorize(_) | Gateways(_)) => {
                 Some(Extension::HiddenServices)
+            }
+            Self::Stream(_, StreamMessage::Open(request) | StreamMessage::Reopen(request, _)) => {
+                request.target.as_ref()?.get_extension()
             }
             _ => None,
         }

@@ -4,9 +4,11 @@
 //! port. Each message to the client is a [`Handover`] with one descriptor. Each message from it is
 //! the text of a failure. Passing descriptors keeps resets, which a Unix socket could not carry.
 
+mod flow_socket;
 mod server;
 
 use std::{
+    fmt,
     io::{self, IoSlice, IoSliceMut},
     mem::MaybeUninit,
     net::Shutdown,
@@ -26,17 +28,27 @@ use rustix::net::{
 use socket2::{Domain, SockAddr, SockRef, Socket, Type};
 use tokio::io::{Interest, unix::AsyncFd};
 
-pub use self::server::HandoverServer;
+pub use self::{
+    flow_socket::{FlowMessage, FlowSocket},
+    server::HandoverServer,
+};
 
 /// Holds the longest host with the longest cause of a failure.
 const MAX_MESSAGE_BYTES: usize = 2048;
 
-/// The first byte of a [`Handover`] whose descriptor is a TCP connection.
-const STREAM_TAG: u8 = 1;
+/// What the descriptor of a [`Handover`] is. The discriminant is the message's first byte.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HandoverKind {
+    /// A TCP connection.
+    Stream = 1,
+    /// One end of a [`FlowSocket`].
+    Datagrams = 2,
+}
 
 /// Where a connection leads.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Handover {
+    pub kind: HandoverKind,
     pub host: String,
     pub port: u16,
     pub name_access: NameAccess,
@@ -44,20 +56,32 @@ pub struct Handover {
 
 impl Handover {
     fn encode(&self) -> Vec<u8> {
-        let head = [STREAM_TAG, (self.name_access == NameAccess::Private).into()];
+        let head = [
+            self.kind as u8,
+            (self.name_access == NameAccess::Private).into(),
+        ];
         [&head, &self.port.to_be_bytes(), self.host.as_bytes()].concat()
     }
 
     fn decode(message: &[u8]) -> Option<Self> {
-        let (&[STREAM_TAG, access, port_high, port_low], host) = message.split_first_chunk()?
-        else {
-            return None;
-        };
+        let (&[tag, access, port_high, port_low], host) = message.split_first_chunk()?;
+        let mut kinds = [HandoverKind::Stream, HandoverKind::Datagrams].into_iter();
         Some(Self {
+            kind: kinds.find(|kind| *kind as u8 == tag)?,
             host: str::from_utf8(host).ok()?.to_owned(),
             port: u16::from_be_bytes([port_high, port_low]),
             name_access: *[NameAccess::Public, NameAccess::Private].get(usize::from(access))?,
         })
+    }
+}
+
+impl fmt::Display for Handover {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { host, port, .. } = self;
+        match self.kind {
+            HandoverKind::Stream => write!(formatter, "{host} port {port}"),
+            HandoverKind::Datagrams => write!(formatter, "{host} UDP port {port}"),
+        }
     }
 }
 
@@ -142,12 +166,21 @@ impl HandoverConnection {
             });
             Ok((buffer[..length].to_vec(), descriptor))
         };
-        loop {
-            match self.0.async_io(Interest::READABLE, receive).await {
-                // The peer has left messages unread. Those that it has sent follow this error.
-                Err(error) if error.kind() == io::ErrorKind::ConnectionReset => {}
-                result => return result.ok().filter(|(message, _)| !message.is_empty()),
-            }
+        let result = receive_past_reset(&self.0, receive).await;
+        result.filter(|(message, _)| !message.is_empty())
+    }
+}
+
+/// Returns the result of `receive` once `socket` is readable, or `None` after an error. Cancel-safe.
+async fn receive_past_reset<T>(
+    socket: &AsyncFd<OwnedFd>,
+    receive: impl Fn(&OwnedFd) -> io::Result<T>,
+) -> Option<T> {
+    loop {
+        match socket.async_io(Interest::READABLE, &receive).await {
+            // The peer has left messages unread. Those that it has sent follow this error.
+            Err(error) if error.kind() == io::ErrorKind::ConnectionReset => {}
+            result => return result.ok(),
         }
     }
 }
@@ -163,6 +196,7 @@ mod tests {
     #[test]
     fn decodes_only_a_valid_handover() {
         let handover = Handover {
+            kind: HandoverKind::Datagrams,
             host: "home.finch".to_owned(),
             port: 0x1234,
             name_access: NameAccess::Private,
@@ -170,7 +204,7 @@ mod tests {
         assert_eq!(Handover::decode(&handover.encode()), Some(handover));
         for message in [
             &b"\x01\0\0"[..],
-            b"\x02\0\0\x50a",
+            b"\x03\0\0\x50a",
             b"\x01\x02\0\x50a",
             b"\x01\0\0\x50\xff",
         ] {

@@ -3,6 +3,7 @@
 //!
 //! It reads each request, and then uses only the public API of `finchway-client`.
 
+mod association;
 mod control;
 mod descriptors;
 mod handover;
@@ -19,8 +20,12 @@ mod socks5;
 mod tasks;
 
 pub use self::{
+    association::QUIC_PORT,
     control::ControlServer,
-    handover::{Handover, HandoverAddress, HandoverConnection, HandoverServer},
+    handover::{
+        FlowMessage, FlowSocket, Handover, HandoverAddress, HandoverConnection, HandoverKind,
+        HandoverServer,
+    },
     outcomes::{OUTCOME_COMMAND, UNKNOWN_STREAM_REPLY},
     proxy::Proxy,
     request::{CONNECT_USERNAME, PRIVATE_PASSWORD_SUFFIX, read_request},

@@ -10,6 +10,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    association::serve_association,
     lookup::serve_lookup,
     request::{Command, Request, reject_request},
     router::create_slots,
@@ -99,6 +100,10 @@ impl RequestHandler {
             isolation,
             name_access: request.name_access,
         };
+        if target.command == Command::Associate {
+            drop(shutdown_token);
+            return Box::pin(serve_association(&self.client, socket, &target, options)).await;
+        }
         if target.command != Command::Connect {
             // Boxed, so that a stream's task stays small.
             Box::pin(serve_lookup(

@@ -84,6 +84,8 @@ pub enum Command {
     Connect,
     Resolve,
     ResolvePointer,
+    /// The target is the sender of the application's datagrams.
+    Associate,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,6 +1,6 @@
 //! SOCKS5 (RFC 1928), with optional username and password (RFC 1929) and Tor's lookup commands.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use finchway_client::{FailureKind, NameAccess};
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -16,6 +16,8 @@ const PASSWORD_VERSION: u8 = 1;
 const METHOD_NONE: u8 = 0;
 const METHOD_PASSWORD: u8 = 2;
 const METHOD_UNACCEPTABLE: u8 = 0xff;
+
+const COMMAND_ASSOCIATE: u8 = 3;
 
 const ADDRESS_IPV4: u8 = 1;
 const ADDRESS_NAME: u8 = 3;
@@ -51,7 +53,10 @@ pub async fn read_target(
         let password = password.to_vec();
         return Err(RequestError::OutcomeQuery { password });
     }
-    let command = parse_command(command).ok_or_else(|| reject_with(Reply::CommandNotSupported))?;
+    let command = match command {
+        COMMAND_ASSOCIATE => Command::Associate,
+        code => parse_command(code).ok_or_else(|| reject_with(Reply::CommandNotSupported))?,
+    };
     let host = match address_type {
         ADDRESS_IPV4 => Ipv4Addr::from(socket.read_u32().await?).to_string().into(),
         ADDRESS_IPV6 => Ipv6Addr::from(socket.read_u128().await?).to_string().into(),
@@ -60,6 +65,24 @@ pub async fn read_target(
     };
     let target = parse_target(&host, socket.read_u16().await?, command);
     target.ok_or_else(|| reject_with(Reply::HostUnreachable))
+}
+
+/// Returns the host, port and payload of an association's datagram, or `None` if it is malformed or
+/// a fragment.
+pub fn parse_datagram(datagram: &[u8]) -> Option<(String, u16, &[u8])> {
+    let (host, rest) = match datagram.strip_prefix(&[0, 0, 0])? {
+        [ADDRESS_IPV4, rest @ ..] => (rest.split_first_chunk::<4>())
+            .map(|(octets, rest)| (IpAddr::from(*octets).to_string(), rest))?,
+        [ADDRESS_IPV6, rest @ ..] => (rest.split_first_chunk::<16>())
+            .map(|(octets, rest)| (IpAddr::from(*octets).to_string(), rest))?,
+        [ADDRESS_NAME, length, rest @ ..] => {
+            let (name, rest) = rest.split_at_checked(usize::from(*length))?;
+            (str::from_utf8(name).ok()?.to_owned(), rest)
+        }
+        _ => return None,
+    };
+    let (port, payload) = rest.split_first_chunk()?;
+    Some((host, u16::from_be_bytes(*port), payload))
 }
 
 /// SOCKS4 has the same codes.
@@ -124,6 +147,13 @@ pub fn encode_result(result: Result<(), FailureKind>) -> Vec<u8> {
         Err(FailureKind::Timeout) => Reply::TtlExpired,
     };
     encode_reply(reply, UNSPECIFIED_HOST)
+}
+
+/// Returns the success reply that names an association's UDP socket.
+pub fn encode_bound_address(address: SocketAddr) -> Vec<u8> {
+    let mut reply = encode_reply(Reply::Succeeded, &address.ip().to_string());
+    reply.splice(reply.len() - 2.., address.port().to_be_bytes());
+    reply
 }
 
 /// `host` is an IP address, or a name of at most 255 bytes.

@@ -70,6 +70,11 @@ impl DestinationPacer {
         );
     }
 
+    /// Charges a datagram that has left, whose packet has `wire_bytes`.
+    pub fn charge_datagram(&self, address: SocketAddr, wire_bytes: usize) {
+        self.charge_bytes(address, wire_bytes);
+    }
+
     /// Waits until `query_count` DNS queries may be sent to `server`, and charges them.
     pub async fn reserve_queries(
         &self,
@@ -110,6 +115,6 @@ impl DestinationPacer {
 }
 
 /// Returns by how much the headers of `packet_count` packets to `address` exceed those of IPv4.
-fn count_ipv6_bytes(address: SocketAddr, packet_count: usize) -> usize {
+pub fn count_ipv6_bytes(address: SocketAddr, packet_count: usize) -> usize {
     20 * packet_count * usize::from(address.ip().to_canonical().is_ipv6())
 }

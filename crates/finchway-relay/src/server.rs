@@ -41,7 +41,7 @@ pub use self::{
     circuit::{Peer, PendingAuthorization, add_link},
     connection::{bind_listeners, remove_covered_addresses, start_accepting},
     destination::{connect_destination, lacks_ipv6_route, lacks_route, report_shortage},
-    stream::open_stream,
+    stream::{StreamDestination, open_stream},
     tls_pacer::charge_outgoing_handshake,
     uplink_retest::retest_full_uplink,
 };

@@ -2,6 +2,7 @@
 
 mod bare_path;
 mod bulk;
+mod call;
 mod connection;
 mod flow;
 mod interruption;
@@ -109,6 +110,13 @@ fn start_servers(network: &Network, recorders: &Arc<[Arc<Recorder>]>, tasks: &Ta
                 tasks.clone(),
             ));
         }
+        let mut workloads = recorders.iter().map(|recorder| &recorder.workload);
+        if workloads
+            .any(|workload| workload.kind == WorkloadKind::Call && host.node.matches(&workload.to))
+        {
+            let socket = call::bind_socket(host, host.get_socket_address(Port::LoadServer))?;
+            tasks.spawn(call::echo_datagrams(socket));
+        }
     }
     Ok(())
 }
@@ -189,6 +197,7 @@ async fn run_flow(flow: Flow, recorder: &Recorder) -> Result<()> {
                 clock.sleep_until(start_time + open_time).await;
                 latency::run_interactive_flow(flow, period.end..period.end).await?
             }
+            WorkloadKind::Call => call::run_call_flow(flow, period).await?,
             WorkloadKind::Fetch => latency::run_fetch_flow(flow, period).await,
             WorkloadKind::Link => latency::run_link_flow(flow, period).await,
             WorkloadKind::Push => session::run_push_flow(flow).await?,

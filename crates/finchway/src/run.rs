@@ -2,9 +2,12 @@
 //!
 //! The namespace has only a loopback interface. A firewall rule diverts its TCP connections to
 //! listeners of this process, which passes each accepted socket to the client and moves no data.
+//! Only datagrams pass through this process.
 //! The main thread stays in the host's network namespace, so that it can reach a restarted client.
 
 mod client_channel;
+mod datagram_sockets;
+mod datagrams;
 mod firewall;
 mod mounts;
 mod netlink;
@@ -15,24 +18,27 @@ mod resolver;
 use std::{
     ffi::OsString,
     io,
-    net::{IpAddr, TcpStream},
+    net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream},
     os::fd::OwnedFd,
     path::PathBuf,
     process::ExitCode,
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueHint};
 use finchway_client::{NameAccess, canonicalize_host};
-use finchway_proxy::Handover;
-use finchway_transport::listener::register_descriptor;
+use finchway_proxy::{Handover, HandoverKind};
+use finchway_transport::{datagram::MAX_DATAGRAM_BYTES, listener::register_descriptor};
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::{io::unix::AsyncFd, net::UdpSocket, runtime, time};
 
 use self::{
     client_channel::ClientChannel,
+    datagram_sockets::DatagramSockets,
+    datagrams::FlowTable,
     mounts::Masks,
     program::Program,
     resolver::{NameTable, serve_queries},
@@ -88,6 +94,15 @@ pub fn run_program(arguments: RunArguments) -> Result<ExitCode> {
     let mut forwarder = Forwarder {
         listeners: (sockets.listeners.into_iter().map(register_descriptor))
             .collect::<io::Result<_>>()?,
+        datagram_listeners: (sockets.datagram_sockets.into_iter())
+            .map(|sockets| {
+                Ok((
+                    register_descriptor(sockets.listener.try_clone()?)?,
+                    Arc::new(sockets),
+                ))
+            })
+            .collect::<io::Result<_>>()?,
+        flows: FlowTable::default(),
         names: &names,
         private_names: arguments.allow_name,
         client,
@@ -118,14 +133,17 @@ async fn update_masks(masks: &Masks) -> Result<()> {
     }
 }
 
-/// Passes the program's connections to the client.
+/// Passes the program's connections and datagrams to the client.
 struct Forwarder<'a> {
     listeners: Vec<AsyncFd<OwnedFd>>,
+    /// Each with a descriptor that reports its readiness.
+    datagram_listeners: Vec<(AsyncFd<OwnedFd>, Arc<DatagramSockets>)>,
+    flows: FlowTable,
     names: &'a Mutex<NameTable>,
     private_names: Vec<String>,
     client: ClientChannel,
-    /// An accepted connection that the client does not have yet.
-    pending_handover: Option<(Handover, TcpStream)>,
+    /// An accepted connection or a new flow that the client does not have yet.
+    pending_handover: Option<(Handover, OwnedFd)>,
 }
 
 impl Forwarder<'_> {
@@ -140,6 +158,7 @@ impl Forwarder<'_> {
         result.ok().with_context(|| {
             format!("the client has not taken the program's last connections within {HANDOVER_TIMEOUT:?}")
         })??;
+        self.flows.close_flows().await;
         Ok(exit_status)
     }
 
@@ -149,6 +168,7 @@ impl Forwarder<'_> {
             let readiness = self
                 .listeners
                 .iter()
+                .chain(self.datagram_listeners.iter().map(|(listener, _)| listener))
                 .map(|listener| Box::pin(listener.readable()));
             tokio::select! {
                 (result, ..) = futures_util::future::select_all(readiness) => result?.clear_ready(),
@@ -158,41 +178,97 @@ impl Forwarder<'_> {
         }
     }
 
+    /// Serves the listeners in turn until all are empty, so that datagrams delay no connection.
     async fn forward_waiting_connections(&mut self) -> Result<()> {
-        for listener in &self.listeners {
-            loop {
-                if let Some((handover, socket)) = &self.pending_handover {
-                    self.client.hand_over(handover, socket).await;
-                    self.pending_handover = None;
-                }
-                let socket = match SockRef::from(listener).accept() {
-                    Ok((socket, _)) => TcpStream::from(socket),
-                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
-                    Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
-                    Err(error) => return Err(error).context("cannot accept a connection"),
-                };
-                let destination = socket.local_addr()?;
-                match self.create_handover(destination.ip(), destination.port()) {
-                    Some(handover) => self.pending_handover = Some((handover, socket)),
-                    None => self.client.report_failure(format!(
-                        "{destination}: no name has this address; it may be from an earlier run"
-                    )),
-                }
+        loop {
+            let mut has_input = false;
+            for index in 0..self.listeners.len() {
+                self.finish_handover().await;
+                has_input |= self.accept_connection(index)?;
+                self.finish_handover().await;
+                has_input |= self.forward_datagram(index)?;
             }
+            if !has_input {
+                return Ok(());
+            }
+            // Answers and signals must pass while the program sends without a pause.
+            tokio::task::coop::consume_budget().await;
         }
-        Ok(())
     }
 
-    fn create_handover(&self, address: IpAddr, port: u16) -> Option<Handover> {
-        let host = self.names.lock().find_host(address)?;
+    async fn finish_handover(&mut self) {
+        if let Some((handover, socket)) = &self.pending_handover {
+            self.client.hand_over(handover, socket).await;
+            self.pending_handover = None;
+        }
+    }
+
+    /// Returns false if the listener at `index` is empty.
+    fn accept_connection(&mut self, index: usize) -> Result<bool> {
+        let socket = match SockRef::from(&self.listeners[index]).accept() {
+            Ok((socket, _)) => TcpStream::from(socket),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => return Ok(true),
+            Err(error) => return Err(error).context("cannot accept a connection"),
+        };
+        let handover = self.create_handover(HandoverKind::Stream, socket.local_addr()?);
+        self.pending_handover = handover.map(|handover| (handover, socket.into()));
+        Ok(true)
+    }
+
+    /// Returns false if the datagram listener at `index` is empty.
+    fn forward_datagram(&mut self, index: usize) -> Result<bool> {
+        let sockets = self.datagram_listeners[index].1.clone();
+        // The extra byte reveals an oversized datagram.
+        let mut buffer = [0; MAX_DATAGRAM_BYTES + 1];
+        let (addresses, payload) = match sockets.receive_datagram(&mut buffer) {
+            Ok((addresses, length)) => (addresses, &buffer[..length]),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+            Err(error) => return Err(error).context("cannot receive a datagram"),
+        };
+        let destination = addresses.destination;
+        if payload.len() > MAX_DATAGRAM_BYTES {
+            self.client.report_failure(format!(
+                "dropped a datagram of more than {MAX_DATAGRAM_BYTES} bytes"
+            ));
+        } else if is_routable(destination.ip())
+            && !self.flows.forward_datagram(&sockets, addresses, payload)
+        {
+            if let Some(handover) = self.create_handover(HandoverKind::Datagrams, destination) {
+                match self.flows.create_flow(sockets.clone(), addresses, payload) {
+                    Ok(descriptor) => self.pending_handover = Some((handover, descriptor)),
+                    Err(cause) => self.client.report_failure(format!("{handover}: {cause}")),
+                }
+            }
+            if self.pending_handover.is_none() {
+                sockets.refuse_datagram(addresses);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Reports the failure if `destination` is a placeholder that no name has.
+    fn create_handover(&mut self, kind: HandoverKind, destination: SocketAddr) -> Option<Handover> {
+        let Some(host) = self.names.lock().find_host(destination.ip()) else {
+            self.client.report_failure(format!(
+                "{destination}: no name has this address; it may be from an earlier run"
+            ));
+            return None;
+        };
         let name_access = match self.private_names.contains(&host) {
             true => NameAccess::Private,
             false => NameAccess::Public,
         };
         Some(Handover {
+            kind,
             host,
-            port,
+            port: destination.port(),
             name_access,
         })
     }
+}
+
+/// Discovery protocols such as mDNS address the local network, which no exit should learn of.
+fn is_routable(address: IpAddr) -> bool {
+    !address.is_multicast() && address != Ipv4Addr::BROADCAST
 }

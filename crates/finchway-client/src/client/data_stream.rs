@@ -7,7 +7,7 @@ use std::{
     task::{Context, Poll},
 };
 
-use finchway_protocol::message::Target;
+use finchway_protocol::message::{Target, TargetKind};
 use finchway_transport::LocalStream;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -15,7 +15,9 @@ use tokio::{
 };
 
 use super::ClientCore;
-use crate::{driver::StreamTask, failure::StreamFailure, options::StreamOptions};
+use crate::{
+    driver::StreamTask, error::StreamError, failure::StreamFailure, options::StreamOptions,
+};
 
 type ResultCell = SetOnce<Result<(), StreamFailure>>;
 
@@ -44,7 +46,7 @@ impl ClientCore {
         target: Target,
         options: &StreamOptions,
     ) -> Result<DataStream, StreamFailure> {
-        let mut io = None;
+        let (mut io, is_datagram) = (None, target.kind == TargetKind::Datagram);
         let mut task = self.start_stream(target, options, |data_path, target| {
             let (stream, application) = data_path.create_local_stream(target)?;
             io = Some(application);
@@ -53,7 +55,10 @@ impl ClientCore {
         let io = io.expect("start_stream has created the stream");
         if let Err(cause) = task.wait_until_open().await {
             task.abort_stream(&self.0.tasks).await;
-            return Err(self.record_failure(cause));
+            return Err(self.record_failure(match cause {
+                StreamError::ExitPolicy if is_datagram => StreamError::DatagramPolicy,
+                cause => cause,
+            }));
         }
         let result = Arc::new(ResultCell::new());
         self.0
@@ -73,6 +78,10 @@ impl ClientCore {
 }
 
 impl DataStream {
+    pub(super) fn reset(self) {
+        self.io.reset();
+    }
+
     /// Waits until both directions have ended and the destination has acknowledged every byte, or
     /// returns the cause of a reset. Call it after a shutdown and the end of file, or after an error.
     pub async fn wait_for_result(&self) -> Result<(), StreamFailure> {

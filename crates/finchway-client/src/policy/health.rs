@@ -36,7 +36,11 @@ enum Component {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ExitService {
     Resolver,
-    Egress { port: u16, is_ipv6: bool },
+    Egress {
+        port: u16,
+        is_ipv6: bool,
+        is_datagram: bool,
+    },
 }
 
 /// The recent failures along some steps. Fewer and older failures compare as less.
@@ -66,6 +70,7 @@ impl ExitService {
     pub fn for_egress(target: ExitTarget) -> Self {
         Self::Egress {
             port: target.port,
+            is_datagram: target.is_datagram,
             is_ipv6: target.is_ipv6_name || target.address.is_some_and(|address| address.is_ipv6()),
         }
     }

@@ -140,6 +140,7 @@ fn handle_opened(state: &mut State, id: StreamId) {
             ResetReason::Ipv6Unavailable | ResetReason::Ipv6NotPermitted => ExitService::Egress {
                 port: target.port,
                 is_ipv6: true,
+                is_datagram: target.is_datagram,
             },
             _ => ExitService::for_egress(target),
         };

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use finchway_protocol::{
     ProtocolError,
+    extension::Extension,
     identity::Identity,
     message::{StreamId, StreamMessage, StreamToken, Target},
     reason::ResetReason,
@@ -138,6 +139,11 @@ impl ClientEnd {
 
     pub fn take_earlier_attachments(&mut self) -> Vec<(Address, StreamId)> {
         std::mem::take(&mut self.earlier_attachments)
+    }
+
+    /// Returns the extension that the next open needs.
+    pub fn get_required_extension(&self) -> Option<Extension> {
+        self.request.as_ref()?.0.get_extension()
     }
 
     /// Returns the target and the send time of an open, until the stream has opened. `now` includes

@@ -15,11 +15,17 @@ use tokio::{
 };
 use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
-use super::{Handover, HandoverAddress, HandoverConnection, create_socket};
+use super::{
+    FlowMessage, FlowSocket, Handover, HandoverAddress, HandoverConnection, HandoverKind,
+    create_socket,
+};
 use crate::{descriptors::acquire_descriptor, tasks::TaskGroup};
 
 /// Further failures are not reported while `finchway run` reads none.
 const MAX_QUEUED_FAILURES: usize = 64;
+
+/// The kernel omits a message's descriptor if the receiver is at its limit.
+const NO_DESCRIPTOR: &str = "the client has no free descriptor";
 
 /// Serves `finchway run`. Dropping it resets its streams.
 pub struct HandoverServer(TaskGroup);
@@ -92,9 +98,15 @@ async fn serve_session(connection: HandoverConnection, client: ClientCore, tasks
         while let Some((message, descriptor)) = connection.receive_message().await
             && let Some(handover) = Handover::decode(&message)
         {
-            let stream =
-                (session.clone()).serve_stream(handover, descriptor, pending_opens.token());
-            tasks.spawn_task(stream);
+            let (session, token) = (session.clone(), pending_opens.token());
+            match handover.kind {
+                HandoverKind::Stream => {
+                    tasks.spawn_task(session.serve_stream(handover, descriptor, token))
+                }
+                HandoverKind::Datagrams => {
+                    tasks.spawn_task(session.serve_flow(handover, descriptor, token))
+                }
+            }
         }
         pending_opens.close();
         pending_opens.wait().await;
@@ -121,7 +133,7 @@ impl Session {
     ) {
         let prepare_socket = || -> Result<_, Box<dyn Error>> {
             let permit = acquire_descriptor()?;
-            let socket = Socket::from(descriptor.ok_or("the client has no free descriptor")?);
+            let socket = Socket::from(descriptor.ok_or(NO_DESCRIPTOR)?);
             // This also fails for a descriptor that is no TCP socket.
             socket.set_tcp_nodelay(true)?;
             socket.set_nonblocking(true)?;
@@ -131,10 +143,7 @@ impl Session {
             Ok(socket_and_permit) => socket_and_permit,
             Err(error) => return self.report_failure(&handover, &*error),
         };
-        let options = StreamOptions {
-            isolation: self.isolation.clone(),
-            name_access: handover.name_access,
-        };
+        let options = self.create_options(&handover);
         let socket = SocketHandover {
             socket,
             early_data: Vec::new(),
@@ -167,9 +176,54 @@ impl Session {
         }
     }
 
-    fn report_failure(&self, Handover { host, port, .. }: &Handover, cause: &dyn Error) {
-        let _ = self
-            .failures
-            .try_send(format!("{host} port {port}: {cause}"));
+    /// Closes `descriptor` when the flow has ended, so that the program's next datagram opens another.
+    async fn serve_flow(
+        self: Arc<Self>,
+        handover: Handover,
+        descriptor: Option<OwnedFd>,
+        pending_open: TaskTrackerToken,
+    ) {
+        let prepare_socket = || -> Result<_, Box<dyn Error>> {
+            let permit = acquire_descriptor()?;
+            Ok((
+                FlowSocket::from_descriptor(descriptor.ok_or(NO_DESCRIPTOR)?)?,
+                permit,
+            ))
+        };
+        let (socket, _permit) = match prepare_socket() {
+            Ok(socket_and_permit) => socket_and_permit,
+            Err(error) => return self.report_failure(&handover, &*error),
+        };
+        let options = self.create_options(&handover);
+        let open = (self.client).connect_datagrams(&handover.host, handover.port, &options);
+        let mut flow = match open.await {
+            Ok(flow) => flow,
+            Err(failure) => return self.report_failure(&handover, &failure),
+        };
+        drop(pending_open);
+        socket.report_opened();
+        loop {
+            tokio::select! {
+                message = socket.receive_message() => match message {
+                    Some(FlowMessage::Datagram(payload)) => flow.send_datagram(&payload),
+                    _ => return flow.close().await,
+                },
+                result = flow.receive_datagram() => match result {
+                    Ok(payload) => socket.send_datagram(&payload),
+                    Err(_) => return,
+                },
+            }
+        }
+    }
+
+    fn create_options(&self, handover: &Handover) -> StreamOptions {
+        StreamOptions {
+            isolation: self.isolation.clone(),
+            name_access: handover.name_access,
+        }
+    }
+
+    fn report_failure(&self, handover: &Handover, cause: &dyn Error) {
+        let _ = self.failures.try_send(format!("{handover}: {cause}"));
     }
 }

@@ -1,5 +1,7 @@
 //! Resolves a stream's target, applies the exit policy to the result, and connects.
 
+mod datagrams;
+mod flood_limits;
 mod host;
 mod late_addresses;
 mod own_networks;
@@ -23,18 +25,20 @@ use ipnet::IpNet;
 use itertools::Itertools;
 use tokio::{io::AsyncWriteExt, net::TcpStream};
 
+use self::{
+    datagrams::DatagramSocket, late_addresses::connect_resolved, own_networks::to_host_network,
+    resolver::LookupError,
+};
 pub use self::{
     host::{ExitHost, ExitStatus},
     racing::race_attempts,
-};
-use self::{
-    late_addresses::connect_resolved, own_networks::to_host_network, resolver::LookupError,
 };
 use crate::{DaemonError, RelaySettings, admission::Holder, server::report_shortage};
 
 /// The exit role under one version of the settings.
 pub struct Exit {
     policy: ExitPolicy,
+    datagram_policy: ExitPolicy,
     advertised_addresses: Vec<IpAddr>,
     source_addresses: Vec<IpAddr>,
     /// The operator has listed `source_addresses`, so the kernel must choose no other.
@@ -55,6 +59,7 @@ impl Exit {
             .map_err(DaemonError::InterfaceAddresses)?;
         Ok(Some(Arc::new(Self {
             policy: settings.exit_policy.clone(),
+            datagram_policy: settings.datagram_policy.clone(),
             advertised_addresses: settings
                 .advertised_addresses
                 .iter()
@@ -88,7 +93,9 @@ impl Exit {
                 }
                 TargetKind::Resolve => self.look_up_addresses(&target.host).await?,
                 TargetKind::ResolvePointer => self.look_up_name(&target.host).await?,
-                TargetKind::Descriptor => return Err(ResetReason::NotPermitted),
+                TargetKind::Datagram | TargetKind::Descriptor => {
+                    return Err(ResetReason::NotPermitted);
+                }
             };
             let write_lines = async {
                 let (mut writer, reader) = create_socket_pair().await?;
@@ -98,6 +105,32 @@ impl Exit {
                     .map(|()| reader)
             };
             write_lines.await.map_err(|error| report_shortage(&error))
+        };
+        open.await
+            .inspect_err(|&reason| self.host.count_failure(reason))
+    }
+
+    /// Returns a UDP socket for the first address of `target` that `datagram_policy` allows and that
+    /// has a route. IPv4 comes first, since no handshake reveals a broken IPv6 path.
+    pub async fn open_datagram_socket(
+        &self,
+        target: &Target,
+        listed_addresses: &[IpAddr],
+        circuit: Holder,
+    ) -> Result<DatagramSocket, ResetReason> {
+        let (policy, Target { host, port, .. }) = (&self.datagram_policy, target);
+        let open = async {
+            if !policy.allows_some_address(*port) {
+                return Err(ResetReason::NotPermitted);
+            }
+            let addresses = self.host.get_resolver().resolve_host(host).await?;
+            let addresses =
+                self.select_allowed_addresses(policy, host, addresses, *port, listed_addresses)?;
+            let result = race_attempts(addresses, |address| {
+                let source = self.select_source(address.ip());
+                self.host.datagrams.open_socket(address, source, circuit)
+            });
+            result.await.map_err(select_failure)
         };
         open.await
             .inspect_err(|&reason| self.host.count_failure(reason))
@@ -117,7 +150,7 @@ impl Exit {
         }
         connect_resolved(self.host.get_resolver(), host, |addresses| {
             connect(addresses.map_err(ResetReason::from).and_then(|addresses| {
-                self.select_allowed_addresses(host, addresses, port, listed_addresses)
+                self.select_allowed_addresses(&self.policy, host, addresses, port, listed_addresses)
             }))
         })
         .await
@@ -137,7 +170,7 @@ impl Exit {
         listed_addresses: &[IpAddr],
     ) -> Option<Vec<SocketAddr>> {
         let addresses = self.host.get_resolver().query_cached_host(host).await?;
-        self.select_allowed_addresses(host, addresses, port, listed_addresses)
+        self.select_allowed_addresses(&self.policy, host, addresses, port, listed_addresses)
             .ok()
     }
 
@@ -147,9 +180,10 @@ impl Exit {
         self.host.get_resolver().evict_host(host);
     }
 
-    /// Returns the `addresses` of `host` that the policy allows, alternating between the families.
+    /// Returns the `addresses` of `host` that `policy` allows, alternating between the families.
     fn select_allowed_addresses(
         &self,
+        policy: &ExitPolicy,
         host: &str,
         addresses: Vec<IpAddr>,
         port: u16,
@@ -160,9 +194,7 @@ impl Exit {
             && addresses
                 .iter()
                 .all(|address| address.to_canonical().is_ipv6())
-            && !self
-                .policy
-                .allows_address_family(Ipv6Addr::UNSPECIFIED.into(), port);
+            && !policy.allows_address_family(Ipv6Addr::UNSPECIFIED.into(), port);
         let mut own_networks = self.list_own_networks(listed_addresses);
         for address in addresses.iter().map(IpAddr::to_canonical) {
             let result = own_routes::find_routed_network(address, self.select_source(address));
@@ -171,7 +203,7 @@ impl Exit {
         let (ipv4, ipv6): (Vec<_>, Vec<_>) = addresses
             .into_iter()
             .map(|address| SocketAddr::new(address.to_canonical(), port))
-            .filter(|&address| self.policy.allows_destination(address, &own_networks))
+            .filter(|&address| policy.allows_destination(address, &own_networks))
             .partition(SocketAddr::is_ipv4);
         let failure = match (ipv4.is_empty(), ipv6.is_empty()) {
             (true, true) if needs_other_family => ResetReason::Ipv6NotPermitted,
@@ -314,7 +346,7 @@ mod tests {
                 ..create_exit()
             };
             let addresses = vec!["2a00:1::1".parse().unwrap()];
-            let result = exit.select_allowed_addresses(host, addresses, 443, &[]);
+            let result = exit.select_allowed_addresses(&exit.policy, host, addresses, 443, &[]);
             assert_eq!(result, Err(expected), "{rule} and {host}");
         }
     }
@@ -322,6 +354,7 @@ mod tests {
     fn create_exit() -> Exit {
         Exit {
             policy: ExitPolicy::default(),
+            datagram_policy: ExitPolicy::REJECT_ALL,
             advertised_addresses: vec![[11, 0, 0, 1].into()],
             source_addresses: Vec::new(),
             has_only_listed_sources: false,

@@ -19,6 +19,8 @@ pub struct RelaySettings {
     pub advertised_addresses: Vec<SocketAddr>,
     pub roles: Roles,
     pub exit_policy: ExitPolicy,
+    /// Where an exit sends UDP.
+    pub datagram_policy: ExitPolicy,
     /// Where an exit connects from. The default is the addresses of `listen`.
     pub exit_source_addresses: Option<Vec<IpAddr>>,
     /// The path selection weight in bytes per second. The default is the observed capacity.
@@ -89,7 +91,10 @@ impl RelaySettings {
             exit_policy: self.exit_policy.clone(),
             advertised_bandwidth: self.advertised_bandwidth,
             family_secret: self.family_secret.clone(),
-            details: self.details.clone(),
+            details: self
+                .details
+                .clone()
+                .with_datagram_policy(&self.datagram_policy),
         }
     }
 }

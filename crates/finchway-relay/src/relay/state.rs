@@ -115,7 +115,9 @@ impl RelayState {
     /// Returns the bytes that this process has sent and received.
     pub fn get_traffic_bytes(&self) -> u64 {
         let has_ipv6 = self.settings.read().listen.iter().any(SocketAddr::is_ipv6);
-        self.uplink.get_traffic_bytes(has_ipv6) + self.publisher.get_traffic_bytes()
+        self.uplink.get_traffic_bytes(has_ipv6)
+            + self.publisher.get_traffic_bytes()
+            + self.exit_host.datagrams.get_traffic_bytes()
     }
 
     pub async fn enforce_quota(self: Arc<Self>) {

@@ -6,7 +6,10 @@ use finchway_protocol::{
     identity::Identity,
     reason::{RefusalReason, ResetReason},
 };
-use finchway_transport::{Pacing, PendingStream, Permit, Reservation, reset_check::confirm_reset};
+use finchway_transport::{
+    LocalStream, Pacing, PendingStream, Permit, Reservation, reset_check::confirm_reset,
+};
+use futures_util::future::BoxFuture;
 use tokio::{
     net::TcpStream,
     runtime::Handle,
@@ -25,6 +28,18 @@ const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A few cancelled opens continue, so that a slow lookup is cached for the application's next attempt.
 const MAX_CANCELLED_OPENS: usize = 8;
 const CANCELLED_OPEN_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub enum StreamDestination {
+    Socket(TcpStream),
+    /// A task of this process, which returns when the stream has ended.
+    Task(Box<dyn FnOnce(LocalStream) -> BoxFuture<'static, ()> + Send>),
+}
+
+impl From<TcpStream> for StreamDestination {
+    fn from(socket: TcpStream) -> Self {
+        Self::Socket(socket)
+    }
+}
 
 pub(super) struct StreamPermit {
     _uplink_share: Lease,
@@ -79,7 +94,9 @@ pub fn open_stream(
     circuit: Holder,
     pacing: Pacing,
     registration: Permit,
-    connect: impl Future<Output = Result<TcpStream, ResetReason>> + Send + 'static,
+    connect: impl Future<Output = Result<impl Into<StreamDestination> + Send, ResetReason>>
+    + Send
+    + 'static,
 ) {
     if server.is_shutting_down() {
         return stream.reject(ResetReason::Overloaded);
@@ -107,14 +124,20 @@ pub fn open_stream(
     let cancelled_opens = server.admission.cancelled_opens.clone();
     let connects = server.handover.connects.clone();
     server.tasks.spawn_control(async move {
-        let _guard = connects.read().await;
+        let guard = connects.read().await;
         let result = tokio::select! {
             biased;
             result = timeout(OPEN_TIMEOUT, connect) => result,
             () = wait_for_cancellation(|| stream.is_closed(), &slow_connects, &cancelled_opens) => return,
         };
-        match result {
-            Ok(Ok(socket)) => {
+        match result.map(|result| result.map(Into::into)) {
+            Ok(Ok(StreamDestination::Task(serve_stream))) => {
+                let permit = StreamPermit::new(lasting, registration, None);
+                let stream = stream.accept_local(Box::new(permit));
+                drop((guard, connecting));
+                return serve_stream(stream).await;
+            }
+            Ok(Ok(StreamDestination::Socket(socket))) => {
                 let addresses = socket.local_addr().ok().zip(socket.peer_addr().ok());
                 let permit = StreamPermit::new(lasting, registration, addresses);
                 if let Err(error) = stream.accept(socket, pacing, Box::new(permit)) {

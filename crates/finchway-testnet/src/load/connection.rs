@@ -36,20 +36,21 @@ pub async fn connect_to_client(host: &Host, proxy_address: SocketAddr) -> Result
 }
 
 /// Sends a SOCKS request on `proxy`. Different `isolation_key`s get different circuits.
-pub async fn connect_through_proxy(
+///
+/// Also returns the address in the reply.
+pub async fn send_proxy_request(
     proxy: TcpStream,
+    command: Socks5Command,
     destination: TargetAddr,
     isolation_key: Option<&str>,
-) -> Result<TcpStream> {
+) -> Result<(TcpStream, TargetAddr)> {
     let credentials = isolation_key.map(|key| AuthenticationMethod::Password {
         username: key.to_owned(),
         password: "-".to_owned(),
     });
     let mut stream = Socks5Stream::use_stream(proxy, credentials, Config::default()).await?;
-    stream
-        .request(Socks5Command::TCPConnect, destination)
-        .await?;
-    Ok(stream.get_socket())
+    let address = stream.request(command, destination).await?;
+    Ok((stream.get_socket(), address))
 }
 
 /// Accepted sockets inherit these options from their listener.

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use fast_socks5::util::target_addr::TargetAddr;
-use fast_socks5::{ReplyError, SocksError};
+use fast_socks5::{ReplyError, Socks5Command, SocksError};
 use finchway_protocol::identity::Identity;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 
-use super::connection::{connect_directly, connect_through_proxy, connect_to_client};
+use super::connection::{connect_directly, connect_to_client, send_proxy_request};
 use super::peers::{FlowEnds, Peers};
 use super::recorder::Recorder;
 use super::request::Request;
@@ -135,19 +135,7 @@ impl Flow {
             let (receiver, sender) = Box::pin(peers.open_circuit(&ends, seed)).await?;
             return Ok(Stream::Emulated(receiver, sender));
         }
-        let workload = &self.recorder.workload;
-        let owner = workload
-            .share_circuits_with
-            .as_ref()
-            .unwrap_or(&workload.name);
-        let isolation_key = match workload.credentials {
-            Credentials::Separate => Some(format!("{owner}.{}.{circuit_index}", self.index)),
-            Credentials::Shared => Some(owner.clone()),
-            Credentials::None => None,
-        };
-        let mut proxy_address = self.source.get_socket_address(Port::Socks);
-        proxy_address.set_port(proxy_address.port() + self.client_index as u16);
-        let proxy = connect_to_client(&self.source, proxy_address).await?;
+        let proxy = connect_to_client(&self.source, self.get_proxy_address()).await?;
         self.recorder
             .records
             .lock()
@@ -163,9 +151,33 @@ impl Flow {
             Some(hostname) => TargetAddr::Domain(hostname.into(), self.destination.port()),
             None => TargetAddr::Ip(self.destination),
         };
-        connect_through_proxy(proxy, destination, isolation_key.as_deref())
-            .await
-            .map(Stream::Tcp)
+        let key = self.create_isolation_key(circuit_index);
+        let request = send_proxy_request(
+            proxy,
+            Socks5Command::TCPConnect,
+            destination,
+            key.as_deref(),
+        );
+        Ok(Stream::Tcp(request.await?.0))
+    }
+
+    pub fn create_isolation_key(&self, circuit_index: usize) -> Option<String> {
+        let workload = &self.recorder.workload;
+        let owner = workload
+            .share_circuits_with
+            .as_ref()
+            .unwrap_or(&workload.name);
+        match workload.credentials {
+            Credentials::Separate => Some(format!("{owner}.{}.{circuit_index}", self.index)),
+            Credentials::Shared => Some(owner.clone()),
+            Credentials::None => None,
+        }
+    }
+
+    pub fn get_proxy_address(&self) -> SocketAddr {
+        let mut proxy_address = self.source.get_socket_address(Port::Socks);
+        proxy_address.set_port(proxy_address.port() + self.client_index as u16);
+        proxy_address
     }
 
     pub fn generate_request(&mut self) -> Request {

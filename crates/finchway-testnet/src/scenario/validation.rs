@@ -228,9 +228,10 @@ fn validate_peer_workload(
         "peers do not upload",
     )?;
     require(
-        workload.kind != WorkloadKind::Push && !workload.kind.is_interrupted(),
+        !matches!(workload.kind, WorkloadKind::Push | WorkloadKind::Call)
+            && !workload.kind.is_interrupted(),
         "kind",
-        "peers do not push, cancel or reset",
+        "peers do not push, call, cancel or reset",
     )?;
     require(
         !destination.group.peers.unwrap_or(peers).anonymous,

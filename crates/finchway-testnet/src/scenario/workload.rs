@@ -58,7 +58,10 @@ pub struct Workload {
 impl Workload {
     /// Returns whether P3 is checked. A workload with a `start` has no idle samples to compare with.
     pub fn has_added_latency(&self) -> bool {
-        matches!(self.kind, WorkloadKind::Interactive | WorkloadKind::Push) && self.start.is_none()
+        matches!(
+            self.kind,
+            WorkloadKind::Interactive | WorkloadKind::Push | WorkloadKind::Call
+        ) && self.start.is_none()
     }
 }
 
@@ -135,6 +138,8 @@ pub enum WorkloadKind {
     Reset,
     /// An endless request from `start` on, on a stream that downloads from the warm-up on.
     Duplex,
+    /// Scheduled UDP datagrams that the server echoes.
+    Call,
 }
 
 impl WorkloadKind {
@@ -148,7 +153,7 @@ impl WorkloadKind {
 
     /// Returns whether a flow keeps one stream, as opposed to opening one for each exchange or transfer.
     pub fn has_lasting_streams(self) -> bool {
-        !matches!(self, Self::Fetch | Self::Link | Self::Churn)
+        !matches!(self, Self::Fetch | Self::Link | Self::Churn | Self::Call)
     }
 
     /// Returns whether the kind's one exchange starts at `stop`.

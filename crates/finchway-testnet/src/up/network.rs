@@ -116,6 +116,7 @@ impl Network {
         member.node.set_key("roles", [role]);
         if role == "exit" {
             member.node.set_key("exit_policy", LOOPBACK_EXIT_POLICY);
+            member.node.set_key("datagram_policy", LOOPBACK_EXIT_POLICY);
         }
         if let Some(rate) = arguments.bandwidth_rate {
             member.node.set_key("bandwidth_rate", rate);

@@ -41,6 +41,8 @@ pub struct RelayConfig {
     roles: Roles,
     #[serde(default)]
     exit_policy: ExitPolicy,
+    #[serde(default = "get_default_datagram_policy")]
+    datagram_policy: ExitPolicy,
     exit_source_addresses: Option<Vec<IpAddr>>,
     #[serde(default = "get_default_gateway")]
     gateway: bool,
@@ -73,6 +75,7 @@ impl KindConfig for RelayConfig {
             advertised_addresses: relay.advertised_addresses.clone().unwrap_or_default().0,
             roles: relay.roles,
             exit_policy: relay.exit_policy.clone(),
+            datagram_policy: relay.datagram_policy.clone(),
             exit_source_addresses: relay.exit_source_addresses.clone(),
             advertised_bandwidth: relay.advertised_bandwidth.map(Rate::as_bytes_per_second),
             family_secret: relay.family_secret.clone(),
@@ -101,6 +104,11 @@ impl KindConfig for RelayConfig {
     fn log_warnings(&self) {
         if !self.roles.exit && self.exit_policy != ExitPolicy::default() {
             tracing::warn!(r#"exit_policy has no effect, because roles does not include "exit""#);
+        }
+        if !self.roles.exit && self.datagram_policy.has_accept_rule() {
+            tracing::warn!(
+                r#"datagram_policy has no effect, because roles does not include "exit""#
+            );
         }
     }
 }
@@ -316,6 +324,10 @@ impl KindConfig for EndpointConfig {
 
 fn get_default_shutdown_timeout() -> TimeSpan {
     TimeSpan(DEFAULT_SHUTDOWN_TIMEOUT)
+}
+
+fn get_default_datagram_policy() -> ExitPolicy {
+    ExitPolicy::REJECT_ALL
 }
 
 fn get_default_gateway() -> bool {

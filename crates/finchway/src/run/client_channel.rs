@@ -4,8 +4,10 @@ use std::{
     collections::HashSet,
     future::pending,
     io::{self, Write},
-    net::TcpStream,
-    os::{fd::AsFd, unix::fs::MetadataExt},
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::fs::MetadataExt,
+    },
     path::Path,
 };
 
@@ -53,7 +55,7 @@ impl ClientChannel {
     }
 
     /// Dropping `socket` afterwards resets it if no client has taken it. Cancel-safe.
-    pub async fn hand_over(&mut self, handover: &Handover, socket: &TcpStream) {
+    pub async fn hand_over(&mut self, handover: &Handover, socket: &OwnedFd) {
         if let Some(connection) = &self.connection
             && (connection.send_handover(handover, socket.as_fd()).await).is_ok()
         {
@@ -67,10 +69,7 @@ impl ClientChannel {
         match retry.await {
             Ok(connection) => self.connection = Some(connection),
             Err(cause) => {
-                let Handover { host, port, .. } = handover;
-                self.report_failure(format!(
-                    "{host} port {port}: cannot reach the client: {cause}"
-                ));
+                self.report_failure(format!("{handover}: cannot reach the client: {cause}"))
             }
         }
     }

@@ -8,12 +8,14 @@
 //!         ip daddr OWN_ADDRESS accept
 //!         meta l4proto tcp tproxy to LISTENER accept
 //!         meta l4proto tcp reject with tcp reset
+//!         udp dport 443 accept
+//!         meta l4proto udp tproxy to LISTENER accept
 //!         meta l4proto udp accept
 //!     }
 //! }
 //! ```
 //!
-//! The kernel refuses a datagram for which no socket exists, so programs fall back to TCP at once.
+//! The kernel refuses a datagram for which no socket exists, so browsers fall back to TCP at once.
 //! It would answer a ping in any host's name, so the policy drops those. No rule is needed to keep
 //! packets inside: the namespace has no interface that leads out.
 //!
@@ -24,6 +26,7 @@ use std::{
     net::{IpAddr, SocketAddr},
 };
 
+use finchway_proxy::QUIC_PORT;
 use rustix::net::netlink::NETFILTER;
 
 use super::{
@@ -36,7 +39,7 @@ const CHAIN_NAME: &str = "prerouting";
 const REGISTER: i32 = libc::NFT_REG_1;
 const PORT_REGISTER: i32 = libc::NFT_REG_2;
 
-/// Diverts the TCP connections of `own_address`'s IP version to `listener`.
+/// Diverts the TCP connections and datagrams of `own_address`'s IP version to `listener`.
 pub fn install_rules(own_address: IpAddr, listener: SocketAddr) -> io::Result<()> {
     let own_octets = get_octets(own_address);
     let (family, destination_offset, loopback_prefix) = match own_address {
@@ -45,11 +48,19 @@ pub fn install_rules(own_address: IpAddr, listener: SocketAddr) -> io::Result<()
     };
     let rules = [
         [
-            match_header(destination_offset, &loopback_prefix),
+            match_header(
+                libc::NFT_PAYLOAD_NETWORK_HEADER,
+                destination_offset,
+                &loopback_prefix,
+            ),
             accept_packet(),
         ],
         [
-            match_header(destination_offset, &own_octets),
+            match_header(
+                libc::NFT_PAYLOAD_NETWORK_HEADER,
+                destination_offset,
+                &own_octets,
+            ),
             accept_packet(),
         ],
         [
@@ -57,6 +68,11 @@ pub fn install_rules(own_address: IpAddr, listener: SocketAddr) -> io::Result<()
             divert_to(family, listener),
         ],
         [match_protocol(libc::IPPROTO_TCP), reject_with_reset()],
+        [match_udp_port(QUIC_PORT), accept_packet()],
+        [
+            match_protocol(libc::IPPROTO_UDP),
+            divert_to(family, listener),
+        ],
         [match_protocol(libc::IPPROTO_UDP), accept_packet()],
     ];
 
@@ -100,11 +116,20 @@ pub fn install_rules(own_address: IpAddr, listener: SocketAddr) -> io::Result<()
     send_requests(Some(NETFILTER), &requests)
 }
 
-/// Matches if the IP header has `bytes` at `offset`.
-fn match_header(offset: i32, bytes: &[u8]) -> Vec<u8> {
+fn match_udp_port(destination_port: u16) -> Vec<u8> {
+    let port = destination_port.to_be_bytes();
+    [
+        match_protocol(libc::IPPROTO_UDP),
+        match_header(libc::NFT_PAYLOAD_TRANSPORT_HEADER, 2, &port),
+    ]
+    .concat()
+}
+
+/// Matches if `header` has `bytes` at `offset`.
+fn match_header(header: i32, offset: i32, bytes: &[u8]) -> Vec<u8> {
     let payload = [
         encode_number(1, REGISTER),
-        encode_number(2, libc::NFT_PAYLOAD_NETWORK_HEADER),
+        encode_number(2, header),
         encode_number(3, offset),
         encode_number(4, bytes.len() as i32),
     ];

@@ -11,6 +11,7 @@ use nix::sched::{CloneFlags, unshare};
 use socket2::{Domain, Socket, Type};
 
 use super::{
+    datagram_sockets::DatagramSockets,
     firewall::install_rules,
     netlink::{encode_attribute, encode_request, send_requests},
     resolver::OWN_ADDRESSES,
@@ -30,6 +31,8 @@ const INTERFACE_INDEX: u32 = 1;
 pub struct NamespaceSockets {
     /// One per IP version. The local address of an accepted socket is the program's destination.
     pub listeners: Vec<TcpListener>,
+    /// One per IP version.
+    pub datagram_sockets: Vec<DatagramSockets>,
     pub resolver: UdpSocket,
 }
 
@@ -38,7 +41,7 @@ pub fn create_network() -> Result<NamespaceSockets> {
     unshare(CloneFlags::CLONE_NEWNET)
         .context("cannot create a network namespace; check the sysctl user.max_net_namespaces")?;
     enable_interface().context("cannot enable the loopback interface")?;
-    let mut listeners = Vec::new();
+    let (mut listeners, mut datagram_sockets) = (Vec::new(), Vec::new());
     for own_address in OWN_ADDRESSES {
         match add_address_and_route(own_address) {
             // The kernel has no IPv6. Names work without it.
@@ -55,12 +58,16 @@ pub fn create_network() -> Result<NamespaceSockets> {
         install_rules(own_address, listener.local_addr()?).context(
             "cannot add an nftables rule; the kernel needs the modules nf_tables, nft_tproxy and nft_reject",
         )?;
+        let sockets = DatagramSockets::bind(listener.local_addr()?);
+        datagram_sockets
+            .push(sockets.context("cannot create the sockets for UDP; root needs CAP_NET_RAW")?);
         listeners.push(listener);
     }
     let resolver = UdpSocket::bind((RESOLVER_ADDRESS, DNS_PORT))?;
     resolver.set_nonblocking(true)?;
     Ok(NamespaceSockets {
         listeners,
+        datagram_sockets,
         resolver,
     })
 }

@@ -8,6 +8,7 @@ mod client_errors;
 mod config;
 mod connect;
 mod control;
+mod datagrams;
 mod descriptor_limits;
 mod exits;
 mod far_end_outages;

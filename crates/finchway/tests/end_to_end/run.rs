@@ -41,13 +41,13 @@ fn create_script_command(testnet: &Testnet, options: &[&str], script: &str) -> C
 }
 
 /// A shell inside `finchway run`.
-struct Shell {
+pub struct Shell {
     process: Child,
     output: BufReader<ChildStdout>,
 }
 
 impl Shell {
-    fn start(testnet: &Testnet, options: &[&str]) -> Self {
+    pub fn start(testnet: &Testnet, options: &[&str]) -> Self {
         let mut command = create_script_command(testnet, options, "exec bash --norc 2>&1");
         let mut process = command
             .stdin(Stdio::piped())
@@ -59,7 +59,7 @@ impl Shell {
     }
 
     /// Returns both outputs of `script`, and then its status as `status=N`.
-    fn execute(&mut self, script: &str) -> String {
+    pub fn execute(&mut self, script: &str) -> String {
         writeln!(
             self.process.stdin.as_ref().unwrap(),
             "{script}\necho status=$?"
@@ -80,7 +80,7 @@ impl Drop for Shell {
 }
 
 /// Starts a network whose exit alone knows `web.test`, which is 192.0.2.1. Requires namespaces.
-fn start_routed_network(arguments: &[&str]) -> (Testnet, BackgroundProcess) {
+pub fn start_routed_network(arguments: &[&str]) -> (Testnet, BackgroundProcess) {
     run_script("ip address add 192.0.2.1/32 dev lo; ip address add 2001:db8::1/128 dev lo nodad");
     let testnet = Testnet::start(&[&["--relays=3"], arguments].concat());
     let (exit, hosts_path) = (
@@ -90,7 +90,8 @@ fn start_routed_network(arguments: &[&str]) -> (Testnet, BackgroundProcess) {
     fs::write(&hosts_path, "192.0.2.1 web.test\n").unwrap();
     edit_config(
         exit,
-        "exit_policy = ['accept 127.0.0.1:*', 'accept 192.0.2.1:*', 'accept [2001:db8::1]:*']",
+        "exit_policy = ['accept 127.0.0.1:*', 'accept 192.0.2.1:*', 'accept [2001:db8::1]:*']
+         datagram_policy = ['accept 192.0.2.1:*', 'accept [2001:db8::1]:*']",
     );
     let process = restart_with_hosts(exit, &hosts_path);
     wait_for_policy(&testnet.get_proxy_address().to_string());

@@ -279,6 +279,12 @@ impl Sessions {
         let Side::Client(client) = &mut stream.side else {
             return;
         };
+        let extensions = forwarder
+            .get(channel)
+            .map(|channel| channel.onion.get_extensions());
+        if extensions.is_some_and(|set| !set.permits(client.get_required_extension())) {
+            return self.close_stream(key, Err(ResetReason::NotPermitted), forwarder, context);
+        }
         let multiplexer = forwarder.get_multiplexer(channel);
         let Some(multiplexer) = multiplexer.filter(|multiplexer| {
             multiplexer.has_vacancy()

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{net::TcpStream, time::timeout};
 
 use super::{
+    datagrams::DatagramHost,
     own_networks::read_interface_networks,
     port_health::PortHealth,
     resolver::{LookupCounts, Resolver},
@@ -59,6 +60,7 @@ pub struct ExitStatus {
 
 /// Lasts across reloads.
 pub struct ExitHost {
+    pub datagrams: Arc<DatagramHost>,
     pacer: DestinationPacer,
     resolver: Arc<Resolver>,
     interface_networks: Mutex<Vec<IpNet>>,
@@ -74,6 +76,7 @@ impl ExitHost {
     pub fn register_in(registry: &mut Registry, pacer: DestinationPacer) -> Self {
         let now = Instant::now();
         let host = Self {
+            datagrams: DatagramHost::new(pacer.clone()),
             resolver: Resolver::new(pacer.clone()),
             pacer,
             interface_networks: Mutex::default(),

@@ -117,6 +117,7 @@ impl Network {
                 exit_policy: ["accept 127.0.0.1:*".parse().unwrap()]
                     .into_iter()
                     .collect(),
+                datagram_policy: finchway_directory::ExitPolicy::REJECT_ALL,
                 exit_source_addresses: None,
                 advertised_bandwidth: None,
                 family_secret: None,
