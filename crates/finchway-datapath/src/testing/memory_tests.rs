@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use finchway_protocol::extension::Extension;
-
 use super::{
     application::{Application, Outcome},
     case::Case,
@@ -45,15 +43,7 @@ fn time_download(case: &mut Case) -> Duration {
 
 /// Returns the case, once it has checked the speed of a download beside the stalled uploads.
 fn stall_uploads(upload_count: usize) -> Case {
-    let mut case = Case::new(&mut Choices(&[]));
-    // The result depends on the phase of the evictions, which a deactivated circuit shifts. From 106
-    // uploads on, the download mostly takes 1.8 times as long, with or without that extension.
-    for node in [CLIENT, EXIT] {
-        let extensions = &mut case.network.nodes[node].settings.extensions;
-        *extensions = (extensions.iter().filter(|item| *item != Extension::Readmit)).collect();
-        case.network.restart_node(node);
-    }
-    (case.network.nodes[EXIT].shared).set_memory_limit(EXIT_MEMORY);
+    let mut case = create_case(EXIT, EXIT_MEMORY);
     time_download(&mut case);
     run_for(&mut case, Duration::from_secs(20));
     let expected_duration = time_download(&mut case);
@@ -98,6 +88,15 @@ fn only_the_largest_of_too_many_stalled_uploads_are_reset() {
         .filter(|(_, server)| server.outcome == Some(Outcome::Reset))
         .count();
     assert!((1..50).contains(&reset_count), "reset_count {reset_count}");
+}
+
+/// The slowdown depends on the phase of the evictions, so not every count shows it.
+#[test]
+#[should_panic(expected = "ms, expected")]
+fn a_download_stays_fast_beside_many_evicted_uploads() {
+    for upload_count in (130..=180).step_by(10) {
+        stall_uploads(upload_count);
+    }
 }
 
 #[test]

@@ -131,6 +131,34 @@ fn spares_leave_an_exit_room_for_over_twice_as_many_clients() {
     assert_eq!([UNIT_WEIGHT, TENTH_WEIGHT].map(count_clients), [334, 846]);
 }
 
+/// Decides on a request of `client`.
+fn admits_client(node: &mut Node, client: Option<Holder>, class: RequestClass) -> bool {
+    let usage = node.ledger.get_usage(node.load, client, node.now);
+    decide_admission(&node.capacity, &usage, class).is_ok()
+}
+
+#[test]
+fn a_client_with_many_idle_circuits_leaves_room_for_the_next() {
+    let (mut node, client) = (Node::new(), Some(Holder::create_unique()));
+    node.capacity.max_circuits = Some(64);
+    let (role, mut leases) = (HopRole::Guard, Vec::new());
+    let new_circuit = create_circuit_class(Normal, role);
+    while admits_client(&mut node, client, new_circuit) {
+        leases.push(node.ledger.circuits.create_lease(client, TENTH_WEIGHT));
+    }
+    assert!(leases.len() > 500, "{} idle circuits", leases.len());
+    assert_eq!(node.find_refusal(new_circuit), None);
+    // A refusal tears the circuit down.
+    while let Some(mut lease) = leases.pop() {
+        if admits_client(&mut node, client, RequestClass::Readmission { role }) {
+            lease.grow_to_unit();
+            node.leases.push(lease);
+        }
+        assert_eq!(node.find_refusal(new_circuit), None);
+    }
+    assert!(node.leases.len() > 50, "{} readmitted", node.leases.len());
+}
+
 /// Returns a node with room for 1,000 circuits, whose cells take `percent` of its uplink.
 fn create_loaded_node(percent: u64) -> Node {
     let mut node = Node::new();
