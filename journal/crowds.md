@@ -37,14 +37,16 @@ Relays now [know their rate](uplink-test.md) before they serve, and the pace fal
 **Momentary refusals for as long as the crowd lasts.** That was a new lasting failure, which [a random network](random-faults.md) found. Its 515 users had short sessions, so the load never reached the limit.
 They waited at their clients and were admitted at 8 a second, and a later visitor competed with that queue until the end of the run.
 
-**Final refusals after 2 s, and a pace of 6% divided by the use.** That was the best version for the crowd, and it refused load that fits. Four later seeds, with known rates:
+**Final refusals after 2 s, and a pace of 6% divided by the use.** That was the best version for the crowd, and it refused load that fits. Four seeds each, with known rates:
 
 | Version | Median, ms | p99, ms | Payload, % of before | Users admitted | Errors after, s | Cost |
 |---|--:|--:|--:|--:|--:|---|
 | No final refusals | 128 to 145 | 239 to 714 | 63 to 74 | 84 to 112 | 3.3 to 8.5 | The lasting queue above |
 | Final after 2 s (three seeds) | 123 to 128 | 229 to 358 | 71 to 87 | 54 to 72 | 2.6 | 49 of the 1,000 downloads of `typing-1000` failed |
 | Final after 4 s | 130 to 136 | 224 to 322 | 67 to 92 | 81 to 100 | 4.6 | The 120 transfers of `home-relay` met refusals, with a p99 of up to 14 ms |
-| **That, with 5% divided by the square of the use** | RESULTS | A relay that is a quarter used is not protected |
+| **That, with 5% divided by the square of the use** | 137 to 215 | 306 to 720 | 60 to 91 | 99 to 135 | 4.6 to 8.2 | A relay that is a quarter used is not protected. In one run a download paused for 2.3 s |
+
+The last row has four other seeds, and three of them a newer rate controller, so its loss is not the pace's alone. A curve with a steeper knee, at about half of the line, might keep both results. We did not try one.
 
 A mass start of downloads looks like a crowd for its first seconds: every new circuit is low-rate for its first 16 KiB, and the first ones fill the line for the others. Only its end tells them apart.
 

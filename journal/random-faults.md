@@ -19,8 +19,11 @@ Without any fault, the slowest chat exchange of each 2 s varied from 121 to 218 
 | More exchanges | Only for the fetches. A p99 within 10 ms needs thousands, which change the load and cost CPU time |
 | **Keep the rule, and require that the excess is significant** | If nothing has changed, all orders of the earlier and later samples are equally likely. That gives the probability of any number of slow exchanges, whatever their distribution |
 
-The level is 0.001, over every span of at least 5 s, and the earlier period omits the first 5 s of load. On synthetic delays with an exponential tail of 20 ms, at most 1 of 200 unchanged runs fails, at 1, 20 and 200 exchanges a second.
+The level is 0.001, over every span of at least 5 s, and the earlier period omits the first 5 s of load. On synthetic delays with an exponential tail of 20 ms, at most 2 of 200 unchanged runs fails, at 1, 20 and 200 exchanges a second.
 At those rates, it times an added 170, 100 and 80 ms in at least 90 of 100 runs. **Smaller changes can pass unseen in a small run.** Real delays come in clusters, which the test ignores, so it errs toward a failure.
+
+A review showed that counting alone is too lenient: 5% of the exchanges could take 10 s for good. So the old rule also applies, with a threshold of twice the slowest earlier exchange.
+The slowest plus 50 ms was still within the noise: 3 of 298 fetches before a fault exceeded the others by that, and none by a factor of two. The times below come from the first rule, and the second changed no verdict.
 
 We had suspected that noise was the whole reason why the p99 recovered in only 3 of 11 cases. It was not: in six of six traced runs, fetches took 390 ms instead of 225 until the end, because the backoff withheld spares for 32 s.
 
@@ -35,6 +38,29 @@ We had suspected that noise was the whole reason why the p99 recovered in only 3
 | The crowd's unused circuits fill the relays | `transient-faults` | They [count as a tenth](unused-circuits.md) |
 
 One seed showed a bug of the harness instead: a flow without any exchange opened its stream during the setup, so that a short crowd filled the exit before it began.
+
+## Result
+
+Virtual time on Linux 6.12, at `c7fc545`, on seeds 1001 to 1123, which no tuning had seen. **115 of 123 networks recovered within 10 s**, and the median was 2.5 s. Before the changes above, 24 of 32 had.
+No run had a wrong byte, missed P2 or failed a stream outside a crowd. The target is all of 200, so it is missed. We did not trace the eight.
+
+| Seeds | What remained |
+|---|---|
+| 1020, 1035, 1047 | Goodput took 10.5 to 11 s. In 1047 the uploads were still at half their rate |
+| 1023, 1075, 1085 | Goodput ended at 80 to 90%. Most of the loss was in the uploads, or in 1085 the downloads |
+| 1071 | After two guards and a middle were killed, chat's median stayed at 111 ms instead of 64 |
+| 1050 | Single chat exchanges were slow until over 10 s after a delay |
+
+All eleven cases of `transient-faults` recovered, in one run each, just before that commit and with 17 s or more after the fault:
+
+| Case | Goodput, s | p99, s | Case | Goodput, s | p99, s |
+|---|--:|--:|---|--:|--:|
+| `crowd` (admission: 2.9 s) | 3.0 | 4.3 | `loss20` | 4.5 | 2.8 |
+| `delay200` | 1.0 | 0.3 | `tenth` | 3.5 | 2.1 |
+| `delay500` | 3.5 | 2.3 | `pause` | 1.0 | 0 |
+| `delay1000` | 5.5 | 3.2 | `restart` | 0 | 0 |
+| `delay2000` | 8.0 | 5.8 | `partition` | 1.5 | 1.4 |
+| `loss5` | 1.0 | 0 | | | |
 
 ## Feedback loops
 
