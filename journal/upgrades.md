@@ -45,3 +45,13 @@ The history checker took a restored stream for a second delivery of its request.
 | `upgrade.toml:thousand`, at the exit | 1.11 and 1.16 s while the new program had to measure its line; 0.37 and 0.38 s since relays save their rates |
 
 No test shows that the monitor connections or the closed tokens are needed.
+
+## Draining without an alternative
+
+SIGTERM to all middles at once blocked every open for 30 s: nobody could move, and each relay waited for its timeout. SIGKILL cost 1.5 s.
+
+| Option | Verdict |
+|---|---|
+| Admit new circuits while draining, if the client has no other relay | Not built. It needs a new purpose, and those circuits end soon anyway |
+| Stop once no circuit has left for a while | Rejected. It would also cut a quiet relay's drain short while a slow client is moving |
+| **Stop once refusals have continued for 2 s while no circuit has left** | Chosen. Only a client without another relay keeps asking. A node with streams of its own still waits |

@@ -48,6 +48,8 @@ pub struct AdmissionStatus {
     pub circuit_capacity: usize,
     /// Why the node refuses every new circuit or connection, if it does.
     pub refusal_reason: Option<RefusalReason>,
+    /// After SIGTERM, the longest time until the node resets its streams and exits.
+    pub remaining_drain_seconds: Option<u64>,
     pub descriptor_count: usize,
     pub max_descriptors: usize,
 }
@@ -284,6 +286,7 @@ impl Admission {
                 .compute_circuit_limit(&usage)
                 .count,
             refusal_reason: policy::find_new_user_refusal(&capacity, &usage),
+            remaining_drain_seconds: None,
             descriptor_count: usage.descriptors.get_used_count(),
             max_descriptors: self.max_descriptors,
         }

@@ -3,6 +3,7 @@
 mod circuit;
 mod connection;
 mod destination;
+mod drain;
 mod handover;
 mod idle_link;
 mod stream;
@@ -10,15 +11,7 @@ mod tasks;
 mod tls_pacer;
 mod uplink_retest;
 
-use std::{
-    collections::VecDeque,
-    net::IpAddr,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
-};
+use std::{collections::VecDeque, net::IpAddr, sync::Arc, time::Duration};
 
 use finchway_protocol::{
     frame::CreateRequest,
@@ -31,12 +24,11 @@ use finchway_protocol::{
 use finchway_transport::{Circuit, DataPath, DataPathSettings, Link, tls::Accepted};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tokio::{
-    sync::Notify,
-    time::{Instant, interval, sleep},
-};
+use tokio::sync::Notify;
 
-use self::{circuit::PendingHandshake, handover::Handover, tasks::Tasks, tls_pacer::TlsPacer};
+use self::{
+    circuit::PendingHandshake, drain::Drain, handover::Handover, tasks::Tasks, tls_pacer::TlsPacer,
+};
 pub use self::{
     circuit::{Peer, PendingAuthorization, add_link},
     connection::{bind_listeners, remove_covered_addresses, start_accepting},
@@ -55,10 +47,6 @@ use crate::{
 pub const DEFAULT_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 
 const STREAM_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
-const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The end of the process resets its links, which discards unacknowledged frames. This allows for two
-/// retransmissions of a teardown over a round trip of 100 ms.
-const STOP_REPORT_DURATION: Duration = Duration::from_secs(1);
 
 /// What a relay and an endpoint do differently.
 pub trait Hop: Send + Sync + 'static {
@@ -157,7 +145,7 @@ pub struct Server {
     tls_pacer: TlsPacer,
     handover: Handover,
     pending_handshakes: Mutex<VecDeque<PendingHandshake>>,
-    is_shutting_down: AtomicBool,
+    drain: Drain,
 }
 
 impl Server {
@@ -178,7 +166,7 @@ impl Server {
             tls_pacer: TlsPacer::new(),
             handover: Handover::default(),
             pending_handshakes: Mutex::default(),
-            is_shutting_down: AtomicBool::new(false),
+            drain: Drain::default(),
             data_path,
         })
     }
@@ -212,7 +200,7 @@ impl Server {
     }
 
     pub fn is_shutting_down(&self) -> bool {
-        self.is_shutting_down.load(Ordering::Relaxed)
+        self.drain.get_remaining_time().is_some()
     }
 
     /// A stream that ends here cannot move, so it may need a new circuit even during shutdown.
@@ -222,46 +210,11 @@ impl Server {
 
     pub fn get_admission_status(&self) -> AdmissionStatus {
         let mut status = self.admission.get_status();
-        if self.is_shutting_down() {
+        if let Some(remaining_time) = self.drain.get_remaining_time() {
+            status.remaining_drain_seconds = Some(remaining_time.as_secs_f64().ceil() as u64);
             status.refusal_reason = Some(RefusalReason::ShuttingDown);
         }
         status
-    }
-
-    /// Asks clients to move, and waits until they have or until `shutdown_timeout`, which a reload
-    /// can change in the meantime.
-    pub async fn drain_circuits(&self, get_timeout: impl Fn() -> Duration) {
-        self.is_shutting_down.store(true, Ordering::Relaxed);
-        let start_time = Instant::now();
-        let mut poll_timer = interval(DRAIN_POLL_INTERVAL);
-        while self.admission.get_circuit_count() > 0 || self.has_streams() {
-            // Repeated for circuits that complete their handshake in the meantime.
-            self.data_path.announce_shutdown();
-            let shutdown_timeout = get_timeout();
-            if start_time.elapsed() >= shutdown_timeout {
-                let status = self.data_path.get_status();
-                tracing::warn!(
-                    "shutdown_timeout of {shutdown_timeout:?} has expired; resetting {} circuits and {} streams",
-                    status.circuit_count,
-                    status.stream_count,
-                );
-                return self.report_stop().await;
-            }
-            poll_timer.tick().await;
-        }
-    }
-
-    /// A client cannot infer the stop if this node's address falls silent with its process.
-    async fn report_stop(&self) {
-        if !self.has_streams() {
-            return;
-        }
-        let deadline = Instant::now() + STOP_REPORT_DURATION;
-        while Instant::now() < deadline {
-            // Repeated for the circuits on which clients try to resume in the meantime.
-            self.data_path.report_stop();
-            sleep(DRAIN_POLL_INTERVAL).await;
-        }
     }
 }
 

@@ -123,6 +123,18 @@ pub fn handle_event(state: &mut State, id: CircuitId, event: CircuitEvent) {
                 .record_build_failure(&route, position, failure, now);
             if position + 1 >= route.get_hop_count() {
                 // The streams cannot leave their far end, and keep the circuit while it lasts.
+                let group = &state.groups[group_id];
+                if group.has_streams()
+                    && group
+                        .circuits
+                        .get_primary()
+                        .is_some_and(|primary| primary.id == id)
+                {
+                    tracing::warn!(
+                        "the exit or endpoint of {} streams is shutting down, and will reset those that do not finish first",
+                        group.get_stream_count(),
+                    );
+                }
                 state.retire_group(group_id);
             } else {
                 mark_obsolete(state, group_id, |circuit| circuit.id == id);

@@ -89,8 +89,14 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
         circuit: Circuit,
     ) -> Result<Permit, RefusalReason> {
         let hop = self.hop.upgrade().ok_or(RefusalReason::ShuttingDown)?;
-        let role = hop.authorize_circuit(&self.peer, &request)?;
         let server = hop.get_server();
+        let role = hop
+            .authorize_circuit(&self.peer, &request)
+            .inspect_err(|&reason| {
+                if reason == RefusalReason::ShuttingDown {
+                    server.drain.record_refusal();
+                }
+            })?;
         let circuit_request = CircuitRequest {
             purpose: request.purpose,
             role,

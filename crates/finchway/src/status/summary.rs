@@ -262,6 +262,9 @@ fn create_withdrawal_row(status: &WithdrawalStatus) -> Row {
 
 fn create_admission_row(admission: &AdmissionStatus) -> Row {
     let decision = match admission.refusal_reason {
+        Some(reason) if let Some(seconds) = admission.remaining_drain_seconds => {
+            format!("refusing circuits ({reason}); stops within {seconds} s")
+        }
         Some(reason) => format!("refusing circuits ({reason})"),
         None => format!("up to {} circuits", admission.circuit_capacity),
     };

@@ -144,6 +144,53 @@ fn promtool_accepts_the_metrics_and_the_alerts() {
 }
 
 #[test]
+#[ignore = "needs Prometheus; .ci/run installs it and runs this test"]
+fn every_query_of_the_dashboard_finds_metrics_of_an_exit() {
+    let testnet = Testnet::start_minimal();
+    let (exit, directory) = (testnet.get_node("exit0"), testnet.directory.path());
+    reload_config(exit, "monthly_quota = '1 TB'", 0);
+    let target = serde_json::json!({ "targets": [exit.metrics_address] });
+    let job = serde_json::json!({ "job_name": "exit", "scrape_interval": "1s", "static_configs": [target] });
+    let config = serde_json::json!({ "scrape_configs": [job] });
+    fs::write(directory.join("prometheus.yml"), config.to_string()).unwrap();
+    let port = ReservedPort::reserve().unwrap();
+    // A reason has a series only once a stream has failed for it.
+    (testnet.create_connect_command("127.0.0.1", port.address.port())).read_error(1);
+    let mut command = create_command("prometheus");
+    command
+        .args([
+            "--config.file=prometheus.yml",
+            "--storage.tsdb.path=prometheus",
+        ])
+        .arg(format!("--web.listen-address={}", port.address));
+    let _prometheus = BackgroundProcess::spawn(command.current_dir(directory));
+
+    let dashboard = fs::read(get_packaging_path("grafana/dashboard.json")).unwrap();
+    let dashboard: serde_json::Value = serde_json::from_slice(&dashboard).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap();
+    assert!(!panels.is_empty());
+    for target in panels
+        .iter()
+        .flat_map(|panel| panel["targets"].as_array().unwrap())
+    {
+        let query = target["expr"].as_str().unwrap();
+        let query = query
+            .replace("$instance", ".+")
+            .replace("$__rate_interval", "1m");
+        wait_until(&format!("{query} has a series"), || {
+            let mut command = create_command("promtool");
+            command.args([
+                "query",
+                "instant",
+                &format!("http://{}", port.address),
+                &query,
+            ]);
+            String::from_utf8_lossy(&command.output().unwrap().stdout).contains("instance=")
+        });
+    }
+}
+
+#[test]
 fn withdrawn_relay_reports_no_weight() {
     let testnet = Testnet::start_minimal();
     let middle = testnet.get_node("middle0");

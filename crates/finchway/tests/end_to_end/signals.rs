@@ -93,6 +93,18 @@ fn rolling_restart_of_guards_and_middles_breaks_no_stream() {
 }
 
 #[test]
+fn middle_that_no_circuit_can_leave_does_not_wait_for_its_timeout() {
+    let testnet = Testnet::start_minimal();
+    let (middle, server) = (testnet.get_node("middle0"), start_echo_server());
+    reload_config(middle, "shutdown_timeout = '10 min'", 0);
+    let stream = testnet.open_stream(server);
+
+    let _middle = restart_relay(middle);
+    assert_echoes(&stream, b"still open");
+    assert_echoes(&testnet.open_stream(server), b"new");
+}
+
+#[test]
 fn exit_drains_until_its_last_stream_ends() {
     let testnet = Testnet::start_minimal();
     let exit = testnet.get_node("exit0");
@@ -106,6 +118,13 @@ fn exit_drains_until_its_last_stream_ends() {
     send_signal(exit.pid, Signal::TERM);
     wait_until("the exit drains", || {
         !finchway_metrics::is_ready(exit.metrics_address)
+    });
+    assert_contains(
+        &create_status_command(&exit.config).read_text(),
+        "stops within ",
+    );
+    wait_until("the client says why its stream will end", || {
+        read_log(testnet.get_node("client0")).contains("of 1 streams is shutting down")
     });
     reload_with_signal(
         exit,
