@@ -449,7 +449,11 @@ impl Simulation {
             (fault, circuit.is_resume_only) = (None, true);
         }
         let event = match (link, fault) {
-            (Some(None), _) => return,
+            // As in the driver, the guard's handshake is timed only once the link is connected.
+            (Some(None), _) => {
+                circuit.hop_start_time = self.now;
+                return;
+            }
             (None | Some(Some(false)), _) => CircuitEvent::Closed(Report {
                 position: None,
                 reason: TeardownReason::LinkClosed,
