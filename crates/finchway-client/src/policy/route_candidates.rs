@@ -50,6 +50,10 @@ impl<'a> RouteCandidates<'a> {
         if request.is_resume {
             middles.extend(path.iter_backup_middles(relays));
         }
+        // The path may have replaced the middle during its outage. It knows the guard and exit already.
+        middles.extend(request.required_route.and_then(|route| {
+            relays.get_relay(&route.get_relay(HopRole::Middle).identity, Role::Middle)
+        }));
         if let Some(first_index) = request.rotation.checked_rem(middles.len()) {
             middles.rotate_left(first_index);
         }

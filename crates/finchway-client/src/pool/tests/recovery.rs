@@ -210,6 +210,24 @@ fn only_a_transfer_returns_to_its_route_after_an_outage() {
 }
 
 #[test]
+fn transfer_returns_to_a_middle_that_its_path_has_replaced() {
+    for _ in 0..10 {
+        let mut simulation = Simulation::start([2, 8, 1]);
+        simulation.open_stream(0);
+        simulation.send_stream_event(0, StreamEvent::SustainedBulk);
+        let relays = simulation.get_relays(0);
+        // A path replaces a middle once two of its three have failed.
+        for _ in 0..2 {
+            simulation.fail_node(simulation.get_relay(0, HopRole::Middle), SILENT);
+            simulation.advance_time(4.0);
+        }
+        simulation.faults.clear();
+        simulation.advance_time(10.0);
+        assert_eq!(simulation.get_relays(0), relays);
+    }
+}
+
+#[test]
 fn a_session_returns_after_an_outage_only_to_a_shorter_route() {
     for (new_round_trip_ms, expects_return) in [(180, true), (100, false)] {
         let mut simulation = start_with_stream();
