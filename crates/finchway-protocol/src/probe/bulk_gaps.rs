@@ -16,6 +16,12 @@ const TOLERANCE_FACTOR: u32 = 3;
 const INITIAL_MEAN_GAP: Duration = Duration::from_millis(800);
 const TIME_CONSTANT: Duration = Duration::from_secs(1);
 
+/// The transfers that one fault has displaced return within this time of each other.
+const RETURN_LIMIT_DURATION: Duration = Duration::from_secs(4);
+/// The tolerated gap for this mean, with a probe timeout, exceeds a progress floor's 250 ms by a third.
+/// With the move of an upload, the gap stays below 500 ms.
+const MIN_RETURN_LIMIT: Duration = Duration::from_millis(60);
+
 /// Relays may still treat a circuit as bulk for this long after its last bulk cell.
 const BULK_MEMORY: Duration = Duration::from_secs(2);
 
@@ -26,8 +32,20 @@ pub struct BulkGaps {
     /// Not yet in the mean: after a one-way cut, a loss probe of TCP can still deliver one late cell.
     last_gap: Duration,
     max_tolerated_gap: Duration,
+    /// The lowest `mean_gap` that [`Self::forget_gaps`] has discarded.
+    mean_gap_before_stall: Option<Duration>,
+    return_limit: Option<ReturnLimit>,
     /// In either direction.
     last_bulk_at: Option<Instant>,
+}
+
+/// Limits the mean gap after a return. While other transfers return, relays may briefly serve this
+/// one only at the progress floor, which does not predict later gaps. See `journal/home-routes.md`.
+#[derive(Clone, Copy)]
+struct ReturnLimit {
+    max_mean_gap: Duration,
+    /// Decreases by each recorded gap.
+    remaining_duration: Duration,
 }
 
 impl Default for BulkGaps {
@@ -36,6 +54,8 @@ impl Default for BulkGaps {
             mean_gap: INITIAL_MEAN_GAP,
             last_gap: Duration::ZERO,
             max_tolerated_gap: MAX_TOLERATED_GAP,
+            mean_gap_before_stall: None,
+            return_limit: None,
             last_bulk_at: None,
         }
     }
@@ -51,6 +71,11 @@ impl BulkGaps {
             let gap = std::mem::replace(&mut self.last_gap, gap);
             let weight = gap.div_duration_f32(TIME_CONSTANT).min(1.0);
             self.mean_gap = self.mean_gap.mul_f32(1.0 - weight) + gap.mul_f32(weight);
+            self.return_limit = self.return_limit.and_then(|mut limit| {
+                limit.remaining_duration = limit.remaining_duration.checked_sub(gap)?;
+                self.mean_gap = self.mean_gap.min(limit.max_mean_gap);
+                Some(limit)
+            });
             if self.compute_tolerated_gap() < DEGRADED_TOLERATED_GAP {
                 self.max_tolerated_gap = DEGRADED_TOLERATED_GAP;
             }
@@ -58,7 +83,28 @@ impl BulkGaps {
     }
 
     pub fn forget_gaps(&mut self) {
-        self.mean_gap = INITIAL_MEAN_GAP;
+        self.mean_gap_before_stall = Some(self.get_lowest_mean_gap());
+        (self.mean_gap, self.return_limit) = (INITIAL_MEAN_GAP, None);
+    }
+
+    /// Returns the gaps to expect of a transfer that returns to this circuit with `previous_gaps`.
+    /// Those are inflated by the other displaced transfers and by the remainder of `INITIAL_MEAN_GAP`,
+    /// so the circuit's own mean from before its stall applies if it is lower.
+    pub(super) fn predict_return_gaps(&self, previous_gaps: Self) -> Self {
+        let mean_gap = previous_gaps.mean_gap.min(self.get_lowest_mean_gap());
+        Self {
+            mean_gap,
+            max_tolerated_gap: previous_gaps.max_tolerated_gap,
+            return_limit: Some(ReturnLimit {
+                max_mean_gap: mean_gap.max(MIN_RETURN_LIMIT),
+                remaining_duration: RETURN_LIMIT_DURATION,
+            }),
+            ..Self::default()
+        }
+    }
+
+    fn get_lowest_mean_gap(&self) -> Duration {
+        (self.mean_gap_before_stall).map_or(self.mean_gap, |mean_gap| mean_gap.min(self.mean_gap))
     }
 
     pub fn forget_bulk(&mut self) {

@@ -200,6 +200,30 @@ fn transfer_keeps_its_tolerated_gap_only_when_it_returns_from_a_working_circuit(
 }
 
 #[test]
+fn returning_transfer_keeps_the_tolerated_gap_from_before_the_stall_for_a_few_seconds() {
+    let receive_bulk = |path: &mut Path, cell_count, interval_ms| {
+        for _ in 0..cell_count {
+            path.send_cell(0, Some(true));
+            assert_eq!(path.find_stall(interval_ms), None);
+        }
+    };
+    for (floor_cell_count, expects_stall) in [(0, true), (4, true), (24, false)] {
+        let (mut congested_path, mut path) = (Path::new(), Path::new());
+        receive_bulk(&mut congested_path, 20, 150);
+        let gaps = congested_path.ends[1].get_timely_gaps(congested_path.now);
+        receive_bulk(&mut path, 300, 20);
+        // The second stall must not replace the saved mean gap with the initial one.
+        (0..2).for_each(|_| path.ends[1].declare_stall(path.now));
+        path.find_stall(3000);
+        path.ends[1].expect_transfer(gaps, path.now);
+        receive_bulk(&mut path, floor_cell_count, 250);
+        receive_bulk(&mut path, 5, 20);
+        path.delay_ms = None;
+        assert_eq!(path.find_stall(400).is_some(), expects_stall);
+    }
+}
+
+#[test]
 fn download_that_starts_fast_and_then_crawls_is_no_stall() {
     let mut path = Path::new();
     for gap_ms in [
