@@ -63,6 +63,36 @@ So for 2 s after a return, the download had no usable standby. They count now, u
 In the first 24 s of `failover`, the longest gaps were then 517 and 569 ms. Both were transfers that had returned 1.1 s before the next fault, with the gaps of a crowded route. That misses the scenario's target of 500 ms,
 which earlier versions also missed in single runs, with 567 and 605 ms. The whole scenario carried 26.0 Mbit/s in one run.
 
+## A fault soon after a return
+
+Those misses were a regression. Logging each stall showed that a transfer which had not moved declared it 260 ms after its last cell, with a mean gap of 12 to 25 ms. One that had returned within 2.5 s took up to 499 ms, for two reasons:
+
+- The carried mean was 25 to 183 ms. It came from the congested route, and still held a part of the initial 800 ms. This was our first guess, but it decays within 2 s, and explained only 6 ms of the worst case's mean.
+- In that case, an upload got three cells 250 ms apart just after its return, which is a relay's progress floor, and its mean rose to 111 ms. Other transfers returned at that time. We suspect that relays prefer their idle circuits, but did not trace the scheduler.
+
+A returning transfer now starts with the circuit's own mean from before the stall, if that is lower. For 4 s, the mean cannot exceed that value or 60 ms, whichever is higher. The two changes were not measured separately.
+
+Longest gap at a fault in `failover`, in ms, in virtual time on Linux 6.12:
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|--:|--:|--:|--:|--:|--:|
+| Before any return was built (`b3427b1`), first 24 s | 492 | **572** | 396 | 447 | 405 | 378 |
+| With returns, first 14 s | 367 | 395 | 467 | **570** | 417 | **534** |
+| With the limit, first 14 s | 367 | 420 | 393 | 416 | 385 | 437 |
+
+The first row's miss came at the fourth fault, which the shorter runs omit, so the target may still be missed there. The added p99 was 239 to 253 ms in all rows.
+Goodput was 23.8 to 25.6 Mbit/s without the limit, and 24.5 to 25.6 with it. Seeds 22, 26 and 28 of `random-fault` still recovered, in 4.1, 5.5 and 2.0 s.
+
+Not built: ignoring gaps at the progress floor on every circuit. A flow that stays at the floor would then be 10 ms from a false stall. A return to a newly built circuit still starts at 1.2 s.
+
+## A middle that the path has replaced
+
+One run of `provider-outage` stayed at 87% of its goodput, and one of the returned middles at 16% of its line instead of 60%. A path replaces a middle once two of its three are down, and a return could select only the path's present middles.
+The pool's simulation reproduced that, though the run had no log to confirm it. A return may now use its route's middle as long as that is listed and not excluded. It knows the guard and exit already.
+
+Afterwards, one seed recovered in 1 s. In the other, all relays were in use again, but some only after 8 s, and goodput ended at 5.3 to 5.7 Mbit/s after about 6.1. That still misses the target, and was not traced.
+The first seed also had refusals of 33 ms at p99, not traced either.
+
 ## Sessions
 
 We had reasoned that a move gains a chat nothing. In [random networks](random-faults.md) it does: after the near guard of seed 17 was cut off for 7 s, the chats stayed on the distant one, and their median went from 144 to 231 ms for good.
