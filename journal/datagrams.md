@@ -45,6 +45,8 @@ A paused or cut-off exit resets nothing, and a stream waits 15 minutes for it. S
 | The exit is killed | 219 ms |
 | The exit is paused | 5.07 s |
 
+The mosh test passed without that timeout too, probably because mosh changes its source port after 10 s without an answer, which opens another flow. So the SOCKS5 test pauses an exit as well.
+
 ## Inside `finchway run`
 
 | Option | Result |
@@ -65,6 +67,9 @@ Port 443 is left to the kernel's own refusal, so that a browser causes no messag
 | 6.12 | 2 | 5.8 ms | 0 |
 | 6.1 | 11 | 7.0 ms | 0 |
 | 6.1 | 12 | 5.5 ms | 0 |
+
+Two runs in real time, on two cores of a machine with a load of 40 to 100, missed the emulation's own target and so are no result. They lost no datagram; their excess p99 was 44 and 65 ms,
+and in the second that of the TCP chat was 61 ms. The figure still needs a run on an idle machine.
 
 On loopback with 18 relays on two cores of a loaded machine, in a debug build, one run:
 
