@@ -36,7 +36,7 @@ On a simulated line with a round trip of 120 ms, and 200 kB/s offered for 40 s:
 A flow is not reopened. It ends, and the program's next datagram opens another, as with a NAT. The server cannot use a new address before a datagram has come from it, so an earlier open would gain only one round trip.
 This one rule covers a killed exit, an upgrade, the idle timeout and a restarted client.
 
-A paused or cut-off exit resets nothing, and a stream waits 15 minutes for it. So a flow ends after 5 s without an acknowledgement. The time from a keystroke to its answer in mosh 1.4.0, on loopback, in one run that polled every 20 ms:
+A paused or cut-off exit resets nothing, and a stream waits for it: without a timeout of its own, a flow needed about 60 s to leave a paused exit. So a flow ends after 5 s without an acknowledgement. The time from a keystroke to its answer in mosh 1.4.0, on loopback, in one run that polled every 20 ms:
 
 | Fault, just before the keystroke | Answer after |
 |---|---|

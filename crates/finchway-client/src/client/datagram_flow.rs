@@ -10,7 +10,7 @@ use crate::{
     error::StreamError, failure::StreamFailure, options::StreamOptions, target::create_target,
 };
 
-/// A move to another circuit takes less. A stream would wait 15 minutes for an exit that is cut off,
+/// A move to another circuit takes less. A stream would wait a minute for an exit that is paused,
 /// whereas a flow can continue at another one.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 

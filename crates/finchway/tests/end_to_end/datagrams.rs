@@ -198,11 +198,14 @@ fn an_association_continues_after_an_upgrade_and_the_loss_of_its_exit() {
     association.wait_for_echo(&encode_datagram(port, b"after the upgrade"));
     kill_node(find_used_relay(&testnet, 2));
     association.wait_for_echo(&encode_datagram(port, b"after the kill"));
-    // A paused exit closes no connection, so only the flow's own timeout ends the wait for it.
+    // A paused exit closes no connection, so a stream waits about 60 s for it, and a flow 5 s.
     let paused_exit = find_used_relay(&testnet, 2);
     send_signal(paused_exit.pid, Signal::STOP);
+    let pause_time = Instant::now();
     association.wait_for_echo(&encode_datagram(port, b"during the pause"));
+    let duration = pause_time.elapsed();
     kill_node(paused_exit);
+    assert!(duration < Duration::from_secs(45), "{duration:?}");
 }
 
 #[test]
