@@ -42,3 +42,5 @@ At 0.05 core, chat and timers alone used the budget on that host, and downloads 
 there, and added 200 to 290 ms. The promises rank above speed, so we accept that.
 
 **The lockout.** With the budget, an endpoint with 5% of a core and one download answered 10 of 10 opens within 0.1 s. So did a sole exit with four downloads.
+
+On an idle machine, the final form gave an excess p99 of 19 ms and 38 Mbit/s in `cpu-quota.toml`, on 0.085 core, and passed every check (one run).

@@ -107,3 +107,7 @@ From the kernel's logic, without building any:
 | Raise that timeout above the heartbeat interval | `TCP_RTO_MIN_US` can only lower it |
 
 This is unsolved.
+
+## Later
+
+The longest tick is now 1.4 ms, which [fills more of a busy relay's line](busy-relay-roofline.md#what-each-change-gains-by-itself).
