@@ -120,6 +120,9 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [link-io](link-io.md): Sharded schedulers against I/O threads, and epoll against io_uring.
 - [busy-relay](busy-relay.md): The cost of 3,000 links and 25,000 circuits.
 - [busy-relay-cpu](busy-relay-cpu.md): Reducing that cost from one core to two thirds.
+- [busy-relay-turns](busy-relay-turns.md): False surpluses and single-cell writes among 2,000 downloads.
+- [busy-relay-roofline](busy-relay-roofline.md): Where that relay's CPU time goes, its use of the line, and 10 Gbit/s.
+- [cpu-quota](cpu-quota.md): Slowing bulk under a cgroup's CPU quota.
 - [flat-out-cpu](flat-out-cpu.md): Throughput per core, against Tor's.
 - [tls-records](tls-records.md): Why the data path protects TLS records itself.
 - [cell-buffers](cell-buffers.md): Where a queued cell is stored.

@@ -3,7 +3,7 @@
 **Problem.** After [the repair of its turns](busy-relay-turns.md), a busy middle kept its promises, but used 88 to 92% of its line and as much CPU time per byte as 0.3.0.
 The targets are 92% of the line, 75% of that CPU time, and 9 Gbit/s on 8 cores.
 
-**Outcome.** The line and 10 Gbit/s are reached. **The CPU target is missed.** Unless stated, figures are from a 32-core AMD EPYC guest on which four runs shared the machine.
+**Outcome.** The line and 10 Gbit/s are reached. **The CPU target is missed**: the guard needs 92% of 0.3.0's time per byte, and the middle 102%. Unless stated, figures are from a 32-core AMD EPYC guest on which four runs shared the machine.
 
 ## Roofline
 
@@ -67,4 +67,24 @@ A second worker on this line gave 98% of it, but added 15 ms (one run).
 It has 4,000 downloads and 3,300 exchanges a second, fewer than ten times the busy relay's, because the load generator needs 3 cores per Gbit/s for that mix.
 
 The first run carried 1.8 Gbit/s, with gaps of 15 s, and was no result: the four threads of the delay line dropped 84,501 packets, and 45 s had not sufficed to build the circuits.
-With twelve threads and 65 s, the unchanged daemon carried 9.29 Gbit/s on 4.25 cores, with an excess p99 of 13 ms and gaps under 0.5 s.
+With twelve threads and 65 s, a build with single samples and the slower division carried 9.29 Gbit/s on 4.25 cores, with an excess p99 of 13 ms and gaps under 0.5 s. It passed every check.
+`70a70cb` gave 9.30 Gbit/s on 4.26 cores, 13 ms and 0.54 s, but its delay line dropped 467 packets, so that run only supports the first.
+
+## Against 0.3.0
+
+`e4d9536` and `70a70cb` ran at the same time on separate cores, each with its own test network, with seeds 4201 to 4203. No run in this table missed an `emulation` target.
+
+| | Added p99, ms | Excess p99, ms | Line, % | Longest gap, ms | Writes, 1,000/s | ns per byte |
+|---|---|---|---|---|---|---|
+| Middle, 0.3.0 | 38, 1, 29 | | 92, 95, 92 | 1,300, 1,019, 979 | 21 | 7.9, 7.2, 7.9 |
+| Middle | 28, 5, 11 | 39, 21, 19 | 95, 95, 96 | 552, 595, 557 | 17 | 8.1, 7.8, 8.1 |
+| Guard, 0.3.0 | 2, 6, 15 | | 95, 94, 93 | 1,322, 1,052, 1,231 | 21 to 26 | 8.5, 7.6, 8.1 |
+| Guard | 4, 5, 5 | 18, 20, 19 | 96, 97, 97 | 567, 558, 609 | 16 to 17 | 7.6, 6.8, 7.5 |
+| All roles, the worst of them | 8, 14, 11 | 19, 20, 20 | 87, 90, 90 | 578, 716, 657 | 16 to 17 | 9.4, 9.4, 9.3 |
+
+- The gaps of 0.3.0 are partly those of its emulated peers, which had no progress floor.
+- **A fifth fewer writes and 5% less ingress work left the middle's CPU time where it was.** Other changes of the same period may have added as much, or the longer queues
+  (190 to 200 MiB against 150 to 165) may miss the cache more often. We did not isolate it. The floor forwarder took 0.49, 0.42 and 0.44 core, and the middle 0.87 to 0.90.
+- The middle's run with 28 ms had a p99 of 10 ms in its downlink's FIFO, against 5 to 8 in the others. We did not trace it. Four earlier runs with the same tick added 3 to 14 ms.
+- With all roles, the worker is nearly saturated. The Jain index of the exit's downloads was 0.59, 0.95 and 0.76, and that of the other roles 0.99.
+- In `cpu-bound`, the middle moved 3.24, 3.50 and 3.22 Gbit per CPU-second, against 3.59, 3.52 and 3.24. Its Jain index rose from 0.70-0.75 to 0.99-1.00.
