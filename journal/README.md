@@ -169,3 +169,4 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [promise-check-failover](promise-check-failover.md): The same for 0.2.0, with failover.
 - [promise-check-release](promise-check-release.md): The same for the release, with shaped downlinks, suspends and real time.
 - [promise-check-link-4](promise-check-link-4.md): The same after 0.3.0, with the review of the changed tests.
+- [promise-check-upgrades](promise-check-upgrades.md): The same with upgrades, `finchway run`, UDP and restored windows.
