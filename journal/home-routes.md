@@ -79,9 +79,17 @@ Longest gap at a fault in `failover`, in ms, in virtual time on Linux 6.12:
 | Before any return was built (`b3427b1`), first 24 s | 492 | **572** | 396 | 447 | 405 | 378 |
 | With returns, first 14 s | 367 | 395 | 467 | **570** | 417 | **534** |
 | With the limit, first 14 s | 367 | 420 | 393 | 416 | 385 | 437 |
+| With returns, first 24 s | | | | 461 | **743** | **550** |
+| With the limit, first 24 s | 412 | 481 | **910** | 467 | **1,205** | 488 |
 
-The first row's miss came at the fourth fault, which the shorter runs omit, so the target may still be missed there. The added p99 was 239 to 253 ms in all rows.
-Goodput was 23.8 to 25.6 Mbit/s without the limit, and 24.5 to 25.6 with it. Seeds 22, 26 and 28 of `random-fault` still recovered, in 4.1, 5.5 and 2.0 s.
+So the limit removes the misses at the second fault, but the longer runs still have worse outliers than before any return was built. Both followed a return by about a second:
+
+- **910 ms:** an upload did not move during a one-way cut of 0.5 s. Not traced. It may have started at 1.2 s, as it does if its previous circuit was late at the moment of the return.
+- **1,205 ms:** a download's working circuit was declared stalled 155 ms after its last cell, and the download moved at once to a standby whose middle was apparently paused. The gap timer cannot fire before 260 ms, so the limit did not declare it.
+  A far end's move request fits, since it skips the standby's verification. Not confirmed.
+
+The added p99 was 239 to 253 ms in all rows.
+In 14 s, goodput was 23.8 to 25.6 Mbit/s without the limit, and 24.5 to 25.6 with it. Seeds 22, 26, 28 and 31 of `random-fault` still recovered, in 4.1, 5.5, 2.0 and 8.0 s.
 
 Not built: ignoring gaps at the progress floor on every circuit. A flow that stays at the floor would then be 10 ms from a false stall. A return to a newly built circuit still starts at 1.2 s.
 
