@@ -94,6 +94,32 @@ Three further seeds with 20 s of load, before and after both changes:
 
 A slow exit probably pays 1 to 5 ms, as it did with the prototype: beside chat, it now probes its line, and each probe ends in a short queue. We accept that for a limit that can rise.
 
+## A queue that outlasted the limit's fall
+
+An independent test lowered an exit's downlink from 10 to 1 Mbit/s, with a FIFO of 140 kB, under eight downloads and three chats. Chat had waited 0.55 s for 2 s. After the day's changes it waited 1 s for 8 s or more.
+`exit-downlink-dip` requires only goodput, so it passed.
+
+We first suspected the classifier: servers that seem to bypass the queue would raise the limit. A trace refuted that. No report was ever in doubt, and the limit fell to 70 kB/s within 0.6 s. But the input stayed at the line's 125 kB/s.
+
+1. **[Restorations](window-restoration.md) sustained the queue.** Behind over 0.25 s of queue, every server looks silent after its turn, and gets 18 kB without a lease. A restoration now also waits for twice the recent shared delay.
+   Peers report that delay, so the deferral ends after 3 s. We did not use the servers' own delay, since one slow server raises it. The price is that a reply which is pushed during the deferral meets a narrow window.
+2. **Links' input was hardly charged on a slow line.** Input without a lease was charged only up to a debt of 50 ms, which one turn exceeds at 70 kB/s. Links took half of the limit, which cancelled the drain. The bound now excludes the latest turn.
+   This is older, but an exit without the privilege now has turns of 18 kB.
+
+| Build | Seconds until chat stays below 0.3 s, in real time: with the privilege | Without | Runs in virtual time in which streams opened 3 s into the dip have a median of over 3 s: with | Without |
+|---|---|---|---|---|
+| Before restorations and the classifier | Not run | 2, 2 | Not run | 1 of 4 |
+| With them | 9, over 10 | 8 to over 10 in six dips | 4 of 4 | 4 of 4 |
+| Fix 1 | 2, 2 | Over 10, 5, 4, 4 | 1 of 4 | 2 of 4 |
+| **Fixes 1 and 2** | Not run | 7, 4 | 0 of 4 | 1 of 3 |
+
+So few runs do not prove the gain of fix 2; its unit test shows the mechanism. With fix 1 alone and the privilege, the longest gap fell from 1.4-4.6 s to 0.48-0.66 s (four seeds; 0.47-0.56 s before restorations).
+
+**What is left.** Without the privilege, the queue still drains more slowly than it did, with chat at up to 0.8 s. In a trace, a stream whose `rcv_ssthresh` was low kept a window of 15 kB throughout, because retained bytes cannot narrow that. Each such stream holds 0.12 s of this line.
+The runs with a median of seconds are not traced.
+
+**`distant-links` is open too.** Its excess p99 rose from 82-106 ms to 123-158 ms when relays began to [test their lines](capacity-test.md). The cause is not traced, and it was not measured again after these fixes.
+
 ## The default of `worker_threads`
 
 | Option | Verdict |

@@ -23,7 +23,7 @@ use super::{
 /// the lost rate would count as unused, and the estimate would follow it down.
 const BACKLOGGED_DEPTH: Duration = Duration::from_millis(14);
 
-/// Input without a lease stops the leases for no longer than this, in seconds.
+/// Input without a lease stops the leases for no longer than this beyond the latest turn's time, in seconds.
 const MAX_DEBT: f64 = 0.05;
 
 /// The seconds of the downlink that a turn opens at least. Each turn costs the uplink one or two ACKs.
@@ -240,9 +240,11 @@ impl WindowBudget {
     /// Charges input that has no lease.
     pub fn charge_input(&mut self, wire_bytes: f64, now: Instant) {
         if wire_bytes > 0.0 {
-            let bucket = &mut self.shared.lock().bucket;
-            let max_bytes = (bucket.get_tokens(now) + self.rate * MAX_DEBT).max(0.0);
-            bucket.charge_tokens(wire_bytes.min(max_bytes), now);
+            let shared = &mut *self.shared.lock();
+            // On a slow line, the debt of one turn exceeds `MAX_DEBT`, and would exempt all other input.
+            let max_debt = self.rate * MAX_DEBT + to_wire_bytes(shared.latest_leases[0].1);
+            let max_bytes = (shared.bucket.get_tokens(now) + max_debt).max(0.0);
+            shared.bucket.charge_tokens(wire_bytes.min(max_bytes), now);
         }
     }
 }
@@ -250,6 +252,24 @@ impl WindowBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn input_of_links_is_charged_during_the_debt_of_a_turn_on_a_slow_line() {
+        let (mut now, rate, link_rate) = (Instant::now(), 70e3, 35e3);
+        let mut budget = WindowBudget::new(Arc::new(Mutex::new(SharedBucket::new(rate, now))));
+        budget.set_rate(rate, true, true, now);
+        budget.set_waiting_turns(true, now);
+        let mut lease = WindowLease::default();
+        for _ in 0..20_000 {
+            now += Duration::from_millis(1);
+            budget.charge_input(link_rate / 1000.0, now);
+            if budget.compute_ready_time(Lessee::Turn, now) <= now {
+                budget.extend_lease(&mut lease, FIRST_WINDOW_BYTES, Some(Lessee::Turn), now);
+            }
+        }
+        let total_rate = to_wire_bytes(lease.byte_count) / 20.0 + link_rate;
+        assert!((total_rate / rate - 1.0).abs() < 0.05, "{total_rate}");
+    }
 
     #[test]
     fn sixteen_workers_together_lease_the_rate_once() {

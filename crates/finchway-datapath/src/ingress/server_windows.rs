@@ -12,7 +12,7 @@ use std::{
 
 use finchway_protocol::frame::Demand;
 use finchway_scheduler::{
-    SchedulerKind, TcpSample, Urgency,
+    DecayingMaximum, SchedulerKind, TcpSample, Urgency,
     priority::{Backlog, FlowClass, Scheduler, Shard, Source},
 };
 use parking_lot::Mutex;
@@ -50,6 +50,14 @@ const RESTORATION_INTERVAL: Duration = Duration::from_secs(1);
 /// A withdrawn window is restored after this long without an answer. A surge loses segments, whose
 /// servers would each add a first flight to it. Plain TCP overflows the downlink for at least as long.
 const SURGE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A server whose bytes wait in the downlink's queue looks silent, and a restored window would lengthen that
+/// queue. So a restoration also waits for this multiple of the recent delay, whose samples lag a growing queue.
+const QUEUE_DELAY_GAIN: f64 = 2.0;
+const QUEUE_DELAY_TIME_CONSTANT: Duration = Duration::from_millis(500);
+
+/// Peers report that delay, so its effect is bounded, in seconds.
+const MAX_RESTORATION_DEFERRAL: f64 = 3.0;
 
 /// The segments of one flight follow each other within this time. Linux delays an ACK for 40 ms.
 const MAX_SEGMENT_GAP: Duration = Duration::from_millis(10);
@@ -97,6 +105,8 @@ pub(crate) struct ServerWindows {
     pub(super) source: Arc<Mutex<ServerSource>>,
     pub(super) cpu_shortage: CpuShortage,
     min_quantum: usize,
+    /// The recent maximum of [`Budget::shared_delay`].
+    queue_delay: DecayingMaximum,
 }
 
 impl ServerWindows {
@@ -115,6 +125,7 @@ impl ServerWindows {
             source: downlink.servers.clone(),
             cpu_shortage: CpuShortage::new(now),
             min_quantum: 0,
+            queue_delay: DecayingMaximum::new(QUEUE_DELAY_TIME_CONSTANT, now),
         }
     }
 
@@ -128,6 +139,7 @@ impl ServerWindows {
         let is_loaded = downlink.arrival_rate > rate / 2.0 || has_backlog;
         (self.budget).set_rate(rate, downlink.is_measured, is_loaded, now);
         self.min_quantum = self.cpu_shortage.compute_min_quantum(downlink.rate, now);
+        self.queue_delay.record_sample(downlink.shared_delay, now);
     }
 
     pub(super) fn add_stream(
@@ -315,7 +327,7 @@ impl ServerWindows {
                 self.turns.record_service(flow.id, 0, Backlog::Empty, now);
             }
         }
-        if flow.restore_at.take_if(|time| *time <= now).is_some()
+        if self.take_due_restoration(flow, now)
             && buffer.needs_restoration()
             && buffer.get_unread_bytes() == 0
         {
@@ -428,6 +440,23 @@ impl ServerWindows {
     fn schedule_restoration(&mut self, flow: &mut ServerFlow, delay: Duration, now: Instant) {
         flow.restore_at = Some(now + delay);
         self.timers.push(Reverse((now + delay, flow.key)));
+    }
+
+    /// Returns whether `flow.restore_at` has passed by more than the downlink's queue can explain, and clears it if so.
+    fn take_due_restoration(&mut self, flow: &mut ServerFlow, now: Instant) -> bool {
+        let Some(restore_at) = flow.restore_at.filter(|time| *time <= now) else {
+            return false;
+        };
+        let deferral = QUEUE_DELAY_GAIN * self.queue_delay.get_maximum(now);
+        let due_at = restore_at + Duration::from_secs_f64(deferral.min(MAX_RESTORATION_DEFERRAL));
+        if now < due_at {
+            // The queue may drain before `due_at`.
+            let check_at = due_at.min(now + RESPONSE_TIMEOUT);
+            self.timers.push(Reverse((check_at, flow.key)));
+        } else {
+            flow.restore_at = None;
+        }
+        flow.restore_at.is_none()
     }
 
     /// Keeps the window of a silent server open for a retransmission, if it may have been sending.

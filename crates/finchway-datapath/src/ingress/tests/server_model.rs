@@ -95,7 +95,9 @@ pub struct Exit {
     pub circuit_rate: usize,
     /// The windows of new streams can be withdrawn.
     pub has_privilege: bool,
-    downlink: Budget,
+    /// What the downlink carries, in wire bytes per second.
+    pub line_rate: f64,
+    pub downlink: Budget,
     rate: f64,
     /// When each segment in the downlink's queue will have arrived.
     queue: VecDeque<(Instant, StreamKey, usize)>,
@@ -111,6 +113,7 @@ impl Exit {
                 is_measured: true,
                 ..downlink.get_budget()
             },
+            line_rate: 1.05 * RATE,
             rate: RATE,
             servers: ServerWindows::new(0, &downlink, now),
             streams: Table::new(),
@@ -212,7 +215,7 @@ impl Exit {
             stream.unsent_bytes = stream.unsent_bytes.saturating_sub(self.circuit_rate);
             while let Some((time, length)) = stream.flights.pop_front_if(|(time, _)| *time <= now) {
                 let start_time = (self.queue.back()).map_or(time, |segment| segment.0.max(time));
-                let duration = Duration::from_secs_f64(to_wire_bytes(length) / (1.05 * RATE));
+                let duration = Duration::from_secs_f64(to_wire_bytes(length) / self.line_rate);
                 self.queue.push_back((start_time + duration, key, length));
             }
         }

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use super::server_model::{ENDLESS, Exit, RATE};
-use crate::{ingress::SEGMENT_PAYLOAD_BYTES, memory::MemoryPressure};
+use crate::{
+    ingress::{SEGMENT_PAYLOAD_BYTES, receive_buffer::FIRST_FLIGHT_BYTES},
+    memory::MemoryPressure,
+};
 
 /// Returns an exit with 500 long downloads, whose latest `late_timer_count` timers were 20 ms late.
 fn create_late_exit(late_timer_count: usize) -> Exit {
@@ -315,4 +318,48 @@ fn a_distant_window_stays_within_its_share_of_the_memory() {
         limited_bytes < 20_000 && unlimited_bytes > 200_000,
         "{limited_bytes} {unlimited_bytes}"
     );
+}
+
+#[test]
+fn restored_windows_sustain_no_queue_after_the_line_has_fallen() {
+    for has_privilege in [false, true] {
+        let mut exit = Exit::with_privilege(has_privilege);
+        (0..8).for_each(|_| _ = exit.send_request(20, ENDLESS));
+        exit.run_for(3000);
+        exit.line_rate = RATE / 20.0;
+        exit.run_for(30);
+        exit.set_rate(0.6 * exit.line_rate, 0.6 * exit.line_rate);
+        for _ in 0..300 {
+            // Delay samples lag a growing queue.
+            exit.downlink.shared_delay = 0.5 * exit.run_for(10) / 1000.0;
+        }
+        let max_queue = exit.run_for(2000);
+        // Without the privilege, a turn can open a first window, which takes 150 ms of this line.
+        assert!(
+            max_queue < 200.0,
+            "the downlink queued {max_queue} ms with has_privilege = {has_privilege}"
+        );
+    }
+}
+
+#[test]
+fn reported_delay_defers_a_restoration_only_for_a_bounded_time() {
+    for has_privilege in [false, true] {
+        let mut exit = Exit::with_privilege(has_privilege);
+        exit.set_rate(RATE / 20.0, RATE / 20.0);
+        exit.downlink.shared_delay = 60.0;
+        let keys = [(); 8].map(|()| exit.send_request(20, ENDLESS));
+        exit.run_for(5000);
+        for key in keys {
+            exit.streams[key].answer_bytes = exit.streams[key].sent_bytes;
+        }
+        let count_narrow_windows = |exit: &Exit| {
+            let windows = keys.iter().map(|&key| exit.streams[key].get_window_bytes());
+            windows.filter(|&bytes| bytes < FIRST_FLIGHT_BYTES).count()
+        };
+        exit.run_for(1500);
+        assert!(count_narrow_windows(&exit) > 0);
+        exit.run_for(2500);
+        assert_eq!(count_narrow_windows(&exit), 0);
+    }
 }
