@@ -9,7 +9,7 @@ use std::{
 };
 
 use finchway_datapath::{
-    InitialWindow, SocketIo, Uplink,
+    InitialWindow, SocketIo, SocketOption, Uplink,
     testing::{Egress, ReceiveBuffer},
 };
 use finchway_scheduler::{SchedulerKind, Urgency, priority::Shard};
@@ -169,6 +169,63 @@ async fn a_window_that_was_narrowed_without_the_privilege_is_restored_and_no_byt
     buffer.restore_window(&socket, false).unwrap();
     wait_until(|| read_window() >= 14_480);
     assert_eq!(socket.count_unread_bytes(), 0);
+}
+
+/// Sends one full segment, and waits until the server has received its ACK.
+fn send_segment(socket: &LinuxSocket, server: &mut TcpStream) {
+    let expected_bytes = socket.count_unread_bytes() + 1448;
+    server.write_all(&[0; 1448]).unwrap();
+    wait_until(|| socket.count_unread_bytes() == expected_bytes);
+    socket.set_option(SocketOption::QuickAck).unwrap();
+    wait_until(|| read_tcp_info(&*server).unwrap().unacked_segments == 0);
+}
+
+/// Without the privilege, nothing raises that limit while the server is silent.
+#[tokio::test]
+async fn an_overflow_keeps_the_limit_of_the_window_above_a_first_flight() {
+    let (socket, mut server) = connect_pair(InitialWindow::FirstFlight).await;
+    let mut buffer = ReceiveBuffer::default();
+    buffer.take_control(&socket).unwrap();
+    buffer.widen_window(&socket, 500_000).unwrap();
+    while read_tcp_info(&server).unwrap().peer_window_bytes < 60_000 {
+        send_segment(&socket, &mut server);
+    }
+    // This has the effect of segments that take more memory than the advertised window assumes.
+    let size = SocketOption::ReceiveBufferSize(socket.count_receive_memory() / 2 + 10_000);
+    socket.set_option(size).unwrap();
+    buffer.take_control(&socket).unwrap();
+    for _ in 0..30 {
+        send_segment(&socket, &mut server);
+        let (_, threshold_bytes) = socket.read_receive_window();
+        assert!(
+            threshold_bytes >= 14_480,
+            "rcv_ssthresh is {threshold_bytes}"
+        );
+    }
+}
+
+/// Known issue. After a first flight on a loaded line, a full segment is acknowledged without a wider window.
+#[tokio::test]
+#[should_panic(expected = "known issue: the window stays below a first flight")]
+async fn a_window_is_restored_without_the_privilege_after_a_download_that_ends_in_a_full_segment() {
+    let (socket, mut server) = connect_pair(InitialWindow::FirstFlight).await;
+    let mut buffer = ReceiveBuffer::default();
+    buffer.take_control(&socket).unwrap();
+    while read_tcp_info(&server).unwrap().peer_window_bytes >= 14_480 {
+        send_segment(&socket, &mut server);
+    }
+    buffer.count_arrivals(&socket);
+    buffer.prepare_opening(&socket, 1448, false).unwrap();
+    let mut output = vec![0; buffer.compute_read_length(usize::MAX)];
+    buffer.read_bytes(&socket, &mut output, false).unwrap();
+    buffer.restore_window(&socket, false).unwrap();
+    // Loopback delivers a window update within microseconds.
+    thread::sleep(Duration::from_millis(100));
+    let window_bytes = read_tcp_info(&server).unwrap().peer_window_bytes;
+    assert!(
+        window_bytes >= 14_480,
+        "known issue: the window stays below a first flight, at {window_bytes} bytes"
+    );
 }
 
 /// The kernel would drop the next segment, and its server would wait for a retransmission timeout.

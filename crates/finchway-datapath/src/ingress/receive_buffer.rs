@@ -94,6 +94,8 @@ pub struct ReceiveBuffer {
     is_growth_stopped: bool,
     /// The buffer has been locked for good, by a kernel that cannot unlock it.
     is_size_fixed: bool,
+    /// The data path sizes the buffer, but locks it only during reads: see [`Self::select_lock`].
+    is_unlocked: bool,
     unread_bytes: usize,
     /// The first part of `unread_bytes`, which has been passed on.
     peeked_bytes: usize,
@@ -115,6 +117,7 @@ impl Default for ReceiveBuffer {
             is_ratio_known: false,
             is_growth_stopped: false,
             is_size_fixed: false,
+            is_unlocked: false,
             unread_bytes: 0,
             peeked_bytes: 0,
             retained_bytes: 0,
@@ -129,7 +132,9 @@ impl Default for ReceiveBuffer {
 impl ReceiveBuffer {
     /// Ends autotuning. Fails without an effect before Linux 5.15.
     pub fn take_control(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
-        self.lock_size(socket)?;
+        self.select_lock(socket)?;
+        // The handshake and changes of the size lower the clamp.
+        socket.set_option(SocketOption::WindowClamp(MAX_WINDOW_BYTES))?;
         self.total_memory = socket.read_receive_buffer_size()?;
         Ok(())
     }
@@ -210,6 +215,10 @@ impl ReceiveBuffer {
         let new_bytes = self.record_unread_bytes(socket.count_unread_bytes());
         if new_bytes > 0 && self.is_controlled() {
             self.used_memory = socket.count_receive_memory();
+            if self.is_unlocked {
+                self.total_memory =
+                    (socket.read_receive_buffer_size()).unwrap_or(self.total_memory);
+            }
             self.check_open_window(socket);
         }
         new_bytes
@@ -285,6 +294,9 @@ impl ReceiveBuffer {
             if memory + WINDOW_UNIT_BYTES < self.total_memory {
                 // Linux doubles the value, after it has applied `rmem_max`.
                 socket.set_option(SocketOption::ReceiveBufferSize(memory.div_ceil(2)))?;
+                if self.is_unlocked {
+                    self.select_lock(socket)?;
+                }
                 self.total_memory = socket.read_receive_buffer_size()?;
                 needs_growth = self.total_memory < memory || !self.is_ratio_known;
             }
@@ -355,20 +367,8 @@ impl ReceiveBuffer {
         if !is_peek {
             self.end_retention();
         }
-        // Any read autotunes an unlocked buffer. Between reads, that one absorbs an overflow.
-        let needs_lock = self.is_growth_stopped && !self.is_size_fixed && !self.is_controlled();
-        if needs_lock {
-            socket.set_option(SocketOption::ReceiveBufferLock(true))?;
-        }
-        let result = if is_peek {
-            socket.peek(buffer)
-        } else {
-            socket.read(buffer)
-        };
-        if needs_lock {
-            socket.set_option(SocketOption::ReceiveBufferLock(false))?;
-        }
-        let data = self.record_read(&buffer[self.retained_bytes..result?], is_peek);
+        let byte_count = self.read_without_autotuning(socket, buffer, is_peek)?;
+        let data = self.record_read(&buffer[self.retained_bytes..byte_count], is_peek);
         // A socket that rejects these calls has failed, which its next read reports. `data` is still valid.
         if self.get_pending_bytes() == 0
             && let Some(window_bytes) = self.retaining_window_bytes.take()
@@ -397,6 +397,29 @@ impl ReceiveBuffer {
             };
         }
         (byte_count > 0).then_some(&data[old_bytes..])
+    }
+
+    /// Any read autotunes an unlocked buffer. Between reads, that one absorbs an overflow.
+    fn read_without_autotuning(
+        &self,
+        socket: &dyn SocketIo,
+        buffer: &mut [u8],
+        is_peek: bool,
+    ) -> io::Result<usize> {
+        let needs_lock = self.is_unlocked
+            || (self.is_growth_stopped && !self.is_size_fixed && !self.is_controlled());
+        if needs_lock {
+            socket.set_option(SocketOption::ReceiveBufferLock(true))?;
+        }
+        let result = if is_peek {
+            socket.peek(buffer)
+        } else {
+            socket.read(buffer)
+        };
+        if needs_lock {
+            socket.set_option(SocketOption::ReceiveBufferLock(false))?;
+        }
+        result
     }
 
     fn get_free_memory(&self) -> usize {
@@ -445,10 +468,14 @@ impl ReceiveBuffer {
         Ok(has_grown)
     }
 
-    fn lock_size(&self, socket: &dyn SocketIo) -> io::Result<()> {
-        socket.set_option(SocketOption::ReceiveBufferLock(true))?;
-        // The handshake and changes of the size lower the clamp.
-        socket.set_option(SocketOption::WindowClamp(MAX_WINDOW_BYTES))
+    /// Segments can take more memory than Linux has assumed for the advertised window. It then enlarges
+    /// an unlocked buffer, but lowers `rcv_ssthresh` of a locked one to two segments. Only the privilege
+    /// raises that again for a silent server, so a process without it leaves the buffer unlocked.
+    fn select_lock(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
+        let is_locked = socket.can_withdraw_window();
+        socket.set_option(SocketOption::ReceiveBufferLock(is_locked))?;
+        self.is_unlocked = !is_locked;
+        Ok(())
     }
 }
 

@@ -119,7 +119,7 @@ impl ReceiveBuffer {
         Ok(self.total_memory)
     }
 
-    /// An overflow of the buffer lowers `rcv_ssthresh`, which grows again only while the buffer has room.
+    /// An overflow of the locked buffer lowers `rcv_ssthresh`, which grows again only while the buffer has room.
     fn can_retain_unread_bytes(&self, socket: &dyn SocketIo) -> bool {
         self.unread_bytes > 0
             && self.retained_bytes + self.unread_bytes <= MAX_RETAINED_BYTES
@@ -141,7 +141,7 @@ impl ReceiveBuffer {
             self.is_ratio_known = self.raise_capacity(socket, self.total_memory)?;
         }
         let min_memory = self.to_memory(FIRST_WINDOW_BYTES);
-        // A segment that arrives during these calls overflows the buffer, so they must be rare.
+        // A segment that arrives during these calls can overflow the locked buffer, so they must be rare.
         if self.retained_bytes > min_memory + (1 + usize::from(!is_closed)) * FIRST_FLIGHT_BYTES {
             // The rest fills this size, so the read announces nothing.
             self.set_size(socket, min_memory)?;
@@ -153,7 +153,8 @@ impl ReceiveBuffer {
             .max(self.compute_min_free_memory())
             .max(MIN_MEMORY / 2);
         self.set_size(socket, min_memory.max(self.used_memory + free_memory))?;
-        socket.peek(&mut [0]).map(drop)
+        self.read_without_autotuning(socket, &mut [0], true)
+            .map(drop)
     }
 
     /// Linux closes a window that is below a sixteenth of the buffer once it has been rounded down.
@@ -166,7 +167,8 @@ impl ReceiveBuffer {
         socket: &dyn SocketIo,
         byte_count: usize,
     ) -> io::Result<()> {
-        self.retained_bytes -= socket.read(&mut vec![0; byte_count])?;
+        self.retained_bytes -=
+            self.read_without_autotuning(socket, &mut vec![0; byte_count], false)?;
         if self.retained_bytes == 0 {
             (self.retained_memory, self.used_memory) = (0, 0);
         }

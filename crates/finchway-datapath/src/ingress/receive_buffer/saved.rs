@@ -27,6 +27,7 @@ impl ReceiveBuffer {
             is_ratio_known: _,
             is_growth_stopped: _,
             is_size_fixed: _,
+            is_unlocked: _,
             // Its first turn reads the retained bytes.
             retained_memory: _,
             retaining_window_bytes: _,
