@@ -78,9 +78,9 @@ Such an exit now reads `tcpi_rcv_wnd` once the server is silent, and sends a cha
   A circuit that slows to 2 kB/s gets one such window more, so its server then delivers 36% of that rate for 20 s. Three unit tests of such precision now run with the privilege,
   and the kernel test of small openings allows up to 14 kB instead of 4 to 10.
 
-## Open
+## Replies that were still cut
 
-An exit without the privilege still cuts some pushed replies. A later test, on an exit that had measured its line and with a load average of 50 on the host, found two causes. Each row is one run at each of 50, 100 and 200 Mbit/s.
+An exit without the privilege still cut some pushed replies. A later test, on an exit that had measured its line and with a load average of 50 on the host, found two causes. Each row is one run at each of 50, 100 and 200 Mbit/s.
 
 | Build | Cut after 360 simultaneous downloads | Narrow after 120 short messages of whole segments | Gap of `staggered-wake` |
 |---|--:|--:|--:|
@@ -92,6 +92,45 @@ An exit without the privilege still cuts some pushed replies. A later test, on a
 - **A message of whole segments** looks like a server that waits for an ACK. Widening after every silence feeds itself, since each flight ends in one, and no window ever closes. We kept the rule only within the first flight.
   It lowers the use of the line in the unit test of long-closed windows to 90% without the privilege, so that test's limit is 88% there.
 - **`rcv_ssthresh` falls to 3 to 13 kB near the end of a download**, with the counter `PruneCalled` rising in earlier runs. We guessed at a segment that arrives while the buffer is smaller than its content, but neither guard against that helped, so both were dropped.
-  The cause is not traced. Some values recur exactly, such as 12,559, and fit a buffer of 36,000 bytes that has just been collapsed. An exit with the privilege checks that threshold after every transfer.
+  An exit with the privilege checks that threshold after every transfer.
 
-Untried: keeping `rcv_ssthresh` at two first flights, which lets each request bring 58 kB instead of 36; and `SO_RESERVE_MEM` where a memory cgroup exists.
+### The cause of the low `rcv_ssthresh`
+
+We logged the window, the threshold, the buffer's size and its content at every call, and printed the last calls when the threshold fell. It fell at ordinary arrivals, without a change of the size.
+Linux fixes the ratio of window to memory at one early segment, here 0.66. Later segments that it merges less well had 0.52 to 0.57, so **a server that only fills the advertised window overflows the buffer**.
+One buffer of 102,544 bytes held 104,192 while 9 kB of its window had yet to arrive. No rule about when to shrink can prevent that, and a larger buffer only advertises more.
+
+`tcp_clamp_window` handles the overflow. It enlarges an unlocked buffer to its content, and otherwise sets the threshold to two segments. The few segments that follow raise that to the 3 to 13 kB that we saw.
+**So an exit without the privilege now locks the buffer only during a read**, which is where autotuning happens. Unpaced buffers already worked that way.
+
+| One binary, both variants at the same time, at each of 50, 100 and 200 Mbit/s, on Linux 7.3 | Cut, of 540 | Falls of the threshold below a first flight | Narrow windows | `PruneCalled` |
+|---|--:|--:|--:|--:|
+| Locked | 19 | 56 | 26 | 57 |
+| Unlocked between reads | 0 | 0 | 1 | 54 |
+
+The six networks shared four cores, which explains the higher count of the locked variant.
+The final build, without the log, cut 2 of 540. Both downloads had ended in a full segment.
+
+It costs two system calls for each read, and one for each arrival. By the kernel's source, recent versions also enlarge an unlocked buffer for out-of-order segments, and tiny segments are no longer collapsed before the buffer reaches `tcp_rmem`.
+Both are as in plain TCP, and neither was measured. The exit reads the size at each arrival, so its next turn shrinks the buffer again. An exit with the privilege keeps the lock.
+
+### A download that ends in a full segment
+
+On a loaded line, its last ACK can leave a window of 7 to 14 kB, and a read announces 18 kB only to a window below 9 kB. The exit cannot keep a window out of that range, because the server decides how much of it to use.
+But without overflows, `rcv_ssthresh` was at least twice such a window in 6 of 7 cases. So a turn now doubles the window that `tcpi_rcv_wnd` reports, if the threshold allows it. That opens at most 29 kB instead of 18.
+
+| Downloads of whole segments only, measured in the same way | Cut, of 540 | Narrow windows |
+|---|--:|--:|
+| Unlocked between reads | 2 | 4 |
+| And doubled by the turn | 0 | 1 |
+
+These counts are too small to prove a rate. The kernel test `a_window_is_doubled_after_a_full_segment` shows the mechanism.
+With both changes, `staggered-wake` without the privilege has a longest gap of 0.72 to 0.77 s and an added p99 of 12 to 22 ms (six seeds on each of 6.12 and 7.3).
+
+## Open
+
+- **A download that ends in a full segment** still leaves a window of 9 to 14 kB if `rcv_ssthresh` is below twice that. The narrow window above had 13,184 bytes, and a threshold of 24,629.
+  `a_window_that_cannot_double_is_restored_after_a_full_segment` is the expected failure. Linux before 6.2 does not report the window, so no turn doubles it there.
+- `SO_RCVBUF` and each read lock the buffer for microseconds. An overflow just then still lowers the threshold. We have not seen that happen.
+
+Untried: keeping `rcv_ssthresh` at two first flights, so that a read can double any narrow window. That lets each request bring 58 kB instead of 36.

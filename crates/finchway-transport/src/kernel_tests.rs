@@ -204,28 +204,43 @@ async fn an_overflow_keeps_the_limit_of_the_window_above_a_first_flight() {
     }
 }
 
-/// Known issue. After a first flight on a loaded line, a full segment is acknowledged without a wider window.
-#[tokio::test]
-#[should_panic(expected = "known issue: the window stays below a first flight")]
-async fn a_window_is_restored_without_the_privilege_after_a_download_that_ends_in_a_full_segment() {
+/// Ends a download in a full segment, whose ACK advertises just less than a first flight, and checks that
+/// a turn restores the window. `rcv_ssthresh` is then at most `max_threshold_bytes`.
+async fn assert_restoration_after_full_segment(max_threshold_bytes: usize) {
     let (socket, mut server) = connect_pair(InitialWindow::FirstFlight).await;
     let mut buffer = ReceiveBuffer::default();
     buffer.take_control(&socket).unwrap();
+    buffer.widen_window(&socket, 100_000).unwrap();
     while read_tcp_info(&server).unwrap().peer_window_bytes >= 14_480 {
         send_segment(&socket, &mut server);
     }
+    let clamp = SocketOption::WindowClamp(max_threshold_bytes);
+    socket.set_option(clamp).unwrap();
+    buffer.take_control(&socket).unwrap();
     buffer.count_arrivals(&socket);
     buffer.prepare_opening(&socket, 1448, false).unwrap();
     let mut output = vec![0; buffer.compute_read_length(usize::MAX)];
     buffer.read_bytes(&socket, &mut output, false).unwrap();
     buffer.restore_window(&socket, false).unwrap();
     // Loopback delivers a window update within microseconds.
-    thread::sleep(Duration::from_millis(100));
+    thread::sleep(Duration::from_millis(300));
     let window_bytes = read_tcp_info(&server).unwrap().peer_window_bytes;
     assert!(
         window_bytes >= 14_480,
-        "known issue: the window stays below a first flight, at {window_bytes} bytes"
+        "the window stays below a first flight, at {window_bytes} bytes"
     );
+}
+
+#[tokio::test]
+async fn a_window_is_doubled_after_a_full_segment() {
+    assert_restoration_after_full_segment(64_000).await;
+}
+
+/// Known issue. Since Linux 7.1, a buffer that has shrunk to a first window has this `rcv_ssthresh`.
+#[tokio::test]
+#[should_panic(expected = "the window stays below a first flight")]
+async fn a_window_that_cannot_double_is_restored_after_a_full_segment() {
+    assert_restoration_after_full_segment(18_000).await;
 }
 
 /// The kernel would drop the next segment, and its server would wait for a retransmission timeout.

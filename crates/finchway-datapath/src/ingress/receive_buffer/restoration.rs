@@ -114,7 +114,8 @@ impl ReceiveBuffer {
             self.retaining_window_bytes = Some(window_bytes);
             return Ok(self.to_memory(window_bytes));
         } else {
-            self.resize_for_read(socket, window_bytes.max(FIRST_WINDOW_BYTES), is_arriving)?;
+            let window_bytes = window_bytes.max(compute_min_opening(socket));
+            self.resize_for_read(socket, window_bytes, is_arriving)?;
         }
         Ok(self.total_memory)
     }
@@ -179,4 +180,15 @@ impl ReceiveBuffer {
         socket.set_option(SocketOption::ReceiveBufferSize(memory.div_ceil(2)))?;
         self.take_control(socket)
     }
+}
+
+/// Returns the least window for a read that empties the buffer. That read is the last chance to announce
+/// one, so it doubles an advertised window below a first flight, if `rcv_ssthresh` allows that.
+fn compute_min_opening(socket: &dyn SocketIo) -> usize {
+    let (advertised_bytes, threshold_bytes) = socket.read_receive_window();
+    if advertised_bytes >= FIRST_FLIGHT_BYTES || threshold_bytes < 2 * advertised_bytes {
+        return FIRST_WINDOW_BYTES;
+    }
+    // The size of the buffer and the window are each rounded.
+    FIRST_WINDOW_BYTES.max(2 * (advertised_bytes + 2 * WINDOW_UNIT_BYTES))
 }
