@@ -118,7 +118,8 @@ So few runs do not prove the gain of fix 2; its unit test shows the mechanism. W
 **What is left.** Without the privilege, the queue still drains more slowly than it did, with chat at up to 0.8 s. In a trace, a stream whose `rcv_ssthresh` was low kept a window of 15 kB throughout, because retained bytes cannot narrow that. Each such stream holds 0.12 s of this line.
 The runs with a median of seconds are not traced.
 
-**`distant-links` is open too.** Its excess p99 rose from 82-106 ms to 123-158 ms when relays began to [test their lines](capacity-test.md). The cause is not traced, and it was not measured again after these fixes.
+**`distant-links` is open too.** Its excess p99 rose from 82-106 ms to 123-158 ms when relays began to [test their lines](capacity-test.md). After these fixes it was 91, 118 and 130 ms, and P3's added p99 was 84 to 121 ms. The cause is not traced.
+The rare stall of `exit-delay-spike`, described above, also remains open. The three runs after these fixes, too few to show it, carried 3.2 Mbit/s.
 
 ## The default of `worker_threads`
 
