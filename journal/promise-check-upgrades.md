@@ -31,7 +31,7 @@ On two cores of that host, the 276 end-to-end tests of `b3427b1` passed, in 29 m
 | When the host replaced `resolv.conf`, a program under `run` saw the new file | Lookups failed, or the host's search domain reached the exit | Changed; not measured again |
 | A request with data waited like a resume after a full middle had refused its idle circuit | No reply for 16.5 s | Changed; not measured again |
 | An exit's downlink that falls from 10 to 1 Mbit/s under eight downloads kept its FIFO full | Chat waited about 1 s for most of each dip of 6 or 10 s, in 9 of 9. At `b3427b1`, it waited 0.55 s for 2 s | Open at `afa903a`. Windows were restored while their bytes waited in the queue |
-| A new stream to a hidden service was reset with "no room" | 1 of 3,775 requests in four shutdowns of relays | Open at `afa903a`. By reading: the service leaves a draining circuit's requests unanswered, their default rejection is `Overloaded`, and a session repeats only `Busy` |
+| A new stream to a hidden service was reset with "no room" | 1 of 3,775 requests in four shutdowns of relays | Open at `afa903a`. By reading: the service leaves a draining circuit's requests unanswered, their default rejection is `Overloaded`, and a session repeats only `Busy` It now answers them after it has closed the circuit. The race is too rare for a test to show that |
 | Without the privilege, a reply that is pushed after other messages on a loaded line was cut | 12 of 500 at `bf72626`; with the helper 0 of 500; plain TCP 97 of 250 | Reduced since; a known issue |
 | A change of the address of a service's own host stalls its streams | 3.2 s, and throughout changes a second apart; a visitor's change costs under 0.8 s | A known issue |
 | A unit test of a slow reader's credit failed on the main branch | 472 kB against 500 | Passed again at `7074ba5` |

@@ -42,6 +42,9 @@ impl JoinedCircuit {
                 // No announcement crosses the gateway, so the client learns of it by the teardown.
                 Some(_) = self.circuit.wait_draining() => {}
             }
+            // A request that is dropped would be refused for good. These wait for their client's resume.
+            self.circuit.close();
+            self.answer_streams(client).await;
             Some(())
         };
         let is_withdrawn = self.state.stop.run_until_cancelled(serve).await.is_none();
