@@ -18,6 +18,9 @@ Faults were kills with the same or an old disk, SIGTERM, pauses, and cuts in one
 | No request runs twice, and a failure reply means that nothing was delivered | Held |
 | P4: progress every second | **Missed** by 51 streams. With only guards and middles failing, the longest gap was 2.0 s; it was 4.3 s for a hidden service, and 7.1 s with faults of every kind of node. The host's load was not separated from the daemons' |
 
+After the last changes to servers' windows, at `aa245d57`, a further run of 956 streams and 17 faults had no wrong byte or end, and no reset without a stopped client or far end. 50 of its streams had a gap of over 1 s.
+Its own timeout ended it while servers still held the streams of a killed client. With the helper, none of 330 late replies was cut; plain TCP lost 6.
+
 Of an independent set of 50 regression cases, 47 ran and passed. The other three need a mock peer, which was not built.
 
 On two cores of that host, the 276 end-to-end tests of `b3427b1` passed, in 29 minutes. The unit tests of eight crates passed too, except for one that is listed below. Those of the scheduler, storage, transport and test network, and the relay's daemon tests, were not completed there.
@@ -30,9 +33,9 @@ On two cores of that host, the 276 end-to-end tests of `b3427b1` passed, in 29 m
 | New relays took a slow authority's line for their own, and saved that | Five relays of 50 Mbit/s and an authority of 10: 54 of 250 chats refused, and a p99 of 4.4 s | Fixed: none refused, and 63 ms |
 | When the host replaced `resolv.conf`, a program under `run` saw the new file | Lookups failed, or the host's search domain reached the exit | Changed; not measured again |
 | A request with data waited like a resume after a full middle had refused its idle circuit | No reply for 16.5 s | Changed; not measured again |
-| An exit's downlink that falls from 10 to 1 Mbit/s under eight downloads kept its FIFO full | Chat waited about 1 s for most of each dip of 6 or 10 s, in 9 of 9. At `b3427b1`, it waited 0.55 s for 2 s | Open at `afa903a`. Windows were restored while their bytes waited in the queue |
-| A new stream to a hidden service was reset with "no room" | 1 of 3,775 requests in four shutdowns of relays | Open at `afa903a`. By reading: the service leaves a draining circuit's requests unanswered, their default rejection is `Overloaded`, and a session repeats only `Busy` It now answers them after it has closed the circuit. The race is too rare for a test to show that |
-| Without the privilege, a reply that is pushed after other messages on a loaded line was cut | 12 of 500 at `bf72626`; with the helper 0 of 500; plain TCP 97 of 250 | Reduced since; a known issue |
+| An exit's downlink that falls from 10 to 1 Mbit/s under eight downloads kept its FIFO full | Chat waited about 1 s for most of each dip of 6 or 10 s, in 9 of 9. At `b3427b1`, it waited 0.55 s for 2 s | Windows were restored while their bytes waited in the queue. Reduced at `aa245d57`: without the privilege, chat waits up to 1 s for 5 to 7 s |
+| A new stream to a hidden service was reset with "no room" | 1 of 3,775 requests in four shutdowns of relays | Changed after the record; not measured again. By reading: the service leaves a draining circuit's requests unanswered, their default rejection is `Overloaded`, and a session repeats only `Busy` It now answers them after it has closed the circuit. The race is too rare for a test to show that |
+| Without the privilege, a reply that is pushed after other messages on a loaded line was cut | 12 of 500 at `bf72626`; with the helper 0 of 500; plain TCP 97 of 250 | A known issue: 2 of 250 at `aa245d57`, and 0 of 250 with the helper |
 | A change of the address of a service's own host stalls its streams | 3.2 s, and throughout changes a second apart; a visitor's change costs under 0.8 s | A known issue |
 | A unit test of a slow reader's credit failed on the main branch | 472 kB against 500 | Passed again at `7074ba5` |
 
