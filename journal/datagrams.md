@@ -69,7 +69,15 @@ Port 443 is left to the kernel's own refusal, so that a browser causes no messag
 | 6.1 | 12 | 5.5 ms | 0 |
 
 Two runs in real time, on two cores of a machine with a load of 40 to 100, missed the emulation's own target and so are no result. They lost no datagram; their excess p99 was 44 and 65 ms,
-and in the second that of the TCP chat was 61 ms. The figure still needs a run on an idle machine.
+and in the second that of the TCP chat was 61 ms.
+
+A release build of `fe0f63ac` then ran on 16 cores of a 32-core AMD EPYC guest, in [the headline's second batch](headline-latency.md#a-second-batch-against-030). All three runs passed every check, including `emulation.*`. Times are in ms:
+
+| Seed | Idle median | Idle p99 | Loaded median | Loaded p99 | Loaded maximum | Excess p99 | Lost of 3,000 under load | Downloads, Mbit/s | Relays' CPU, ns per downloaded byte |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 93401 | 77.7 | 79.8 | 80.4 | 83.5 | 88.2 | 5.8 | 0 | 39.4 | 101 |
+| 93402 | 77.6 | 84.3 | 80.3 | 92.3 | 110.8 | 14.7 | 0 | 37.4 | 114 |
+| 93403 | 77.5 | 79.3 | 80.3 | 83.3 | 85.1 | 5.8 | 0 | 39.4 | 102 |
 
 On loopback with 18 relays on two cores of a loaded machine, in a debug build, one run:
 

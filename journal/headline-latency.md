@@ -99,3 +99,27 @@ The idle p99 includes each flow's first exchange, which added p99 may omit.
   Both medians are outside the earlier build's range, but the second seed favours the new build in both, and all relays of `cpu-bound` together cost the same, 10.1 against 10.2 ns.
   Three runs do not settle it, and we took no profile.
 - Tor did not run in this batch. The 3.5 Gbit per CPU-second published with 0.3.0, 6.5 times Tor's, came from another batch, so we derive no new ratio.
+
+## A second batch against 0.3.0
+
+The data path changed after `285fd2f`, so release builds of `e4d9536` and `fe0f63ac` ran `symmetric-50` alternately on the same kind of guest, with new seeds and no warm-up run.
+The manual has these figures. They precede `d3cc9121`, `b607c5ec` and `7d939cbd`, which change the downlink's controller and unprivileged exits.
+
+Each run had cores 0 to 15. **The conditions were not equal**: beside `fe0f63ac`, [`symmetric-50:call`](datagrams.md#measurements) ran on cores 16 to 31, and 0.3.0 has no such case.
+A run of [160 relays](many-machines.md#one-large-machine) followed each turn of `fe0f63ac`.
+
+These are all the runs, in their order, with 994 to 1,007 loaded exchanges each. All passed every check, including `emulation.*`. The columns are computed as above.
+
+| Seed | Build | Bare median | Idle median | Idle p99 | Loaded median | Loaded p99 | Loaded maximum | Excess p99 | Added p99 | Mbit/s | CPU, ns per byte | Delay line's lateness, p99 |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 93401 | `e4d9536` | 76.1 | 76.6 | 117.0 | 79.0 | 82.2 | 83.2 | 5.6 | -14.3 | 41.1 | 80.9 | 0.2 |
+| 93401 | `fe0f63ac` | 76.2 | 76.5 | 78.0 | 79.2 | 82.9 | 83.5 | 6.3 | 4.8 | 40.9 | 92.5 | 0.3 |
+| 93402 | `e4d9536` | 76.4 | 76.8 | 117.2 | 79.4 | 91.2 | 102.7 | 14.4 | -5.4 | 39.7 | 99.2 | 0.7 |
+| 93402 | `fe0f63ac` | 76.8 | 76.6 | 81.6 | 79.1 | 86.5 | 92.1 | 10.0 | 4.9 | 40.3 | 100.8 | 0.4 |
+| 93403 | `e4d9536` | 76.2 | 76.8 | 117.5 | 78.8 | 81.8 | 84.3 | 5.0 | 2.7 | 41.0 | 78.2 | 0.2 |
+| 93403 | `fe0f63ac` | 76.2 | 76.6 | 77.4 | 79.2 | 83.2 | 84.5 | 6.6 | 5.8 | 40.9 | 92.7 | 0.3 |
+
+- **The idle p99 is lower again**, 78 against 117 ms.
+- **The excess shows no gain.** Its median is 6.6 against 5.6 ms, where the first batch had 5.4 against 7.8. Both differences are inside the range of 0.3.0.
+- **CPU time per byte is higher with every seed**, by 14, 2 and 19%. The ranges overlap, and the concurrent run may explain a part, but the first batch's medians differed in the same direction. We took no profile.
+- The second turn was the worst for both builds and for the calls, and its packets were the latest. We suspect the host, but did not separate it from the seed.

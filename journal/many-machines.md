@@ -167,3 +167,17 @@ Two later runs of 160 relays and 1,500 clients used release builds on 32 cores, 
 
 On the idle host one process has valid timing, with half of the CPU time. That run misses P3 and P5. With eight processes, 0.3.0 had added 44 to 50 ms and carried 54 to 58 Mbit/s,
 so this may be a regression. The two versions have not been run alternately, and the cause has not been traced.
+
+A release build of `fe0f63ac` later ran that network three times, alone on a 32-core AMD EPYC guest with Linux 6.18.44. Times are in ms:
+
+| Seed | Packets late, p99 | Added p99: all flows | Across saturated relays | Their first 15 s | Excess p99 of all exchanges | Downloads, Mbit/s | Longest download gap | Last client ready | Mean CPU load | vCPUs' total wait for the host |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 93401 | 4.1, so no result | 101 | 88 | 100 | 106 | 48.1 | 888 | 13 s | 73% | 146 s |
+| 93402 | 3.2 | 84 | 81 | 82 | 92 | 49.0 | 715 | 12 s | 71% | 40 s |
+| 93403 | 2.0 | 124 | 164 | 83 | 129 | 50.2 | 696 | 11 s | 66% | 110 s |
+
+Every run missed the three P3 targets, and the first also the limit of 4 ms on late packets. No other check failed, and there was no false teardown.
+**No run recorded a refusal**, so the refusal p99 of 23 ms was neither reproduced nor shown to be fixed.
+
+The added p99 across saturated relays is higher than the earlier 68 ms. The seeds differ, and packets were five to ten times later than in that run, so this does not prove a second regression.
+But the run with the least lateness was the worst. Relays that refuse nothing may be admitting too much; we have not tested that, and 0.3.0 did not run this network in the batch.
