@@ -71,3 +71,10 @@ One client's low-rate circuits can still take 70% of a middle that is smaller th
 | The guard applies the client's share to each next link, by the middle's listed capacity | The best of the three. It needs a meter for each pair of a client and a link, and protects no exit |
 
 None of them stops a deliberate client, which can use many guards.
+
+## A paced spare was taken for a full guard
+
+One seed of `used-wake` on Linux 6.1 failed a stream with "every guard refuses new circuits: max_circuits", although the guard had room and no such setting. The seed repeated it on another core and in another directory.
+
+That scenario opens 21 streams a second at a saturated guard, whose pace is 17 to 21, so in a few runs the guard defers some of them. A spare that is not readmitted is torn down without a cause, and the client recorded a lasting one, which ends a request within a second.
+It now records a momentary refusal, and the next build returns the real cause.

@@ -268,11 +268,12 @@ mod tests {
         let (records, mut layer) = (create_records([1, 200, 1]), Layer::default());
         let view = create_view(&records, START_TIME);
         let members = update_layer(&mut layer, &view, &[]);
+        let replaced = update_layer(&mut layer, &view, &[0, 1, 2, 3]);
+        // Any member, the new one too, could otherwise expire within the week.
         layer
             .members
             .values_mut()
             .for_each(|member| member.expiry_time = u64::MAX);
-        let replaced = update_layer(&mut layer, &view, &[0, 1, 2, 3]);
         assert!(replaced[0] != members[0] && replaced[1..] == members[1..]);
         view.set_time(START_TIME + 7 * DAY_SECONDS - 1);
         assert_eq!(update_layer(&mut layer, &view, &[1]), replaced);

@@ -36,7 +36,8 @@ pub fn attribute_teardown(route: &Route, report: Report) -> Option<(Step, Cause)
     };
     let refusal = match report.reason {
         MemoryLimit => RefusalReason::Memory,
-        ActivationRefused => RefusalReason::MaxCircuits,
+        // A spare that is not readmitted gives no cause, which may be momentary. The next build learns it.
+        ActivationRefused => RefusalReason::CircuitRate,
         Finished | Stopped => RefusalReason::ShuttingDown,
         _ => return Some((route.get_step(position + 1), Cause::Teardown)),
     };

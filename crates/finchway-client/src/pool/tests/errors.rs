@@ -592,6 +592,25 @@ fn request_with_data_ends_within_a_second_if_full_relays_refuse_its_spare() {
 }
 
 #[test]
+fn request_waits_for_a_guard_that_paces_new_users_and_has_refused_its_spare() {
+    let mut simulation = Simulation::start([1, 3, 1]);
+    simulation.advance_time(5.0);
+    simulation.answers_opens = false;
+    let index = simulation.request_stream(0, 443);
+    let pacing = ExtendFailure::Refused(RefusalReason::CircuitRate);
+    (simulation.faults).insert(get_identity(Role::Guard, 0), pacing);
+    let (position, reason) = (Some(0), TeardownReason::ActivationRefused);
+    let circuit_id = simulation.streams[index].circuit_id.unwrap();
+    simulation.close_circuit(circuit_id, Report { position, reason });
+    simulation.advance_time(2.0);
+    assert_eq!(simulation.streams[index].result, None);
+    simulation.faults.clear();
+    simulation.answers_opens = true;
+    simulation.advance_time(3.0);
+    assert!(simulation.streams[index].is_open);
+}
+
+#[test]
 fn request_with_data_outlasts_a_late_confirmation_on_a_working_circuit() {
     let (mut simulation, index) = withhold_confirmation(false);
     simulation.answers_opens = true;
