@@ -97,6 +97,8 @@ Four things had to be fixed:
 Two sweeps of `fault-small` on 6.1 and 6.12, from different directories, with different environments and on different cores, wrote identical logs for every node.
 Their reports differed in one link name. We did not test which of the four changes are needed singly.
 
+The next rare failure, of [`used-wake`](crowds.md#a-paced-spare-was-taken-for-a-full-guard), recurred at the same microsecond with a build from another directory.
+
 A rare bug still fails some seed of some commit. But that commit fails every time, and the run can be traced. A trace that makes system calls changes the run, though.
 
 Linux 6.16 added `seccomp=on`, which replaces `ptrace`. Two runs on 7.3 took 15 s instead of 17 and 18. That helps one kernel of three, so it is not used.
