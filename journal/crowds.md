@@ -78,3 +78,4 @@ One seed of `used-wake` on Linux 6.1 failed a stream with "every guard refuses n
 
 That scenario opens 21 streams a second at a saturated guard, whose pace is 17 to 21, so in a few runs the guard defers some of them. A spare that is not readmitted is torn down without a cause, and the client recorded a lasting one, which ends a request within a second.
 It now records a momentary refusal, and the next build returns the real cause.
+The same seed then had 51 refusals and no failed stream. Our first unit test passed without the repair, because it needs a second refusal; the present one fails in 53 of 100 runs without it.

@@ -596,13 +596,16 @@ fn request_waits_for_a_guard_that_paces_new_users_and_has_refused_its_spare() {
     let mut simulation = Simulation::start([1, 3, 1]);
     simulation.advance_time(5.0);
     simulation.answers_opens = false;
-    let index = simulation.request_stream(0, 443);
+    let [index, other_index] = [0, 1].map(|user_index| simulation.request_stream(user_index, 443));
     let pacing = ExtendFailure::Refused(RefusalReason::CircuitRate);
     (simulation.faults).insert(get_identity(Role::Guard, 0), pacing);
     let (position, reason) = (Some(0), TeardownReason::ActivationRefused);
-    let circuit_id = simulation.streams[index].circuit_id.unwrap();
-    simulation.close_circuit(circuit_id, Report { position, reason });
-    simulation.advance_time(2.0);
+    // The second refusal arrives when the first request has waited for too long to outlast a full guard.
+    for index in [index, other_index] {
+        let circuit_id = simulation.streams[index].circuit_id.unwrap();
+        simulation.close_circuit(circuit_id, Report { position, reason });
+        simulation.advance_time(1.5);
+    }
     assert_eq!(simulation.streams[index].result, None);
     simulation.faults.clear();
     simulation.answers_opens = true;
