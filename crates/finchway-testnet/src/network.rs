@@ -27,6 +27,7 @@ use crate::scenario::{Change, NodeKind, QueueKind, Scenario};
 use crate::timeline::Clock;
 use delay_line::{DelayLine, Routes};
 pub use host::{Attachment, Host, Port};
+pub use impairment::LinkImpairments;
 pub use namespace::Namespace;
 pub use shaping::{DOWNLINK_DEVICE, UPLINK_DEVICE};
 pub use tunnel::Tunnel;

@@ -9,6 +9,7 @@ mod html;
 mod latency;
 mod network;
 mod plot;
+mod propagation;
 mod queue;
 mod recovery;
 mod resource;

@@ -452,11 +452,7 @@ impl<'a> LoadIndex<'a> {
         index
     }
 
-    pub fn find_flow(&self, node: &'a str, stream: &StreamRecord) -> Option<FlowName<'a>> {
-        Some(self.find_connection(node, stream)?.0)
-    }
-
-    fn find_connection(
+    pub fn find_connection(
         &self,
         node: &'a str,
         stream: &StreamRecord,

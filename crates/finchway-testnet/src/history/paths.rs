@@ -12,23 +12,44 @@ use crate::records::Records;
 
 pub struct FlowPaths<'a> {
     topology: Topology<'a>,
-    /// When each flow's stream attached to which of its client's channels, in order.
-    attachments: HashMap<FlowName<'a>, Vec<(Duration, ChannelName)>>,
+    /// In the order of their times.
+    attachments: HashMap<FlowName<'a>, Vec<Attachment>>,
+}
+
+/// One of a flow's streams attached to a channel of its client.
+struct Attachment {
+    time: Duration,
+    /// See [`ProxyConnection`](crate::records::ProxyConnection).
+    circuit_index: usize,
+    channel: ChannelName,
 }
 
 impl<'a> FlowPaths<'a> {
     pub fn new(records: &'a Records) -> Self {
         let load = LoadIndex::new(records);
-        let mut attachments = HashMap::new();
+        let mut attachments = HashMap::<_, Vec<_>>::new();
         for (node, history) in &records.histories {
-            attachments.extend(history.streams.iter().filter_map(|stream| {
+            for stream in &history.streams {
+                let Some((flow, connection)) = load.find_connection(node, stream) else {
+                    continue;
+                };
                 let changes = stream.changes.iter();
                 let stream_attachments = changes.filter_map(|change| match change.kind {
-                    StreamChange::Attached { channel, .. } => Some((change.time, channel)),
+                    StreamChange::Attached { channel, .. } => Some(Attachment {
+                        time: change.time,
+                        circuit_index: connection.circuit_index,
+                        channel,
+                    }),
                     _ => None,
                 });
-                Some((load.find_flow(node, stream)?, stream_attachments.collect()))
-            }));
+                attachments
+                    .entry(flow)
+                    .or_default()
+                    .extend(stream_attachments);
+            }
+        }
+        for flow_attachments in attachments.values_mut() {
+            flow_attachments.sort_by_key(|attachment| attachment.time);
         }
         Self {
             topology: Topology::new(records),
@@ -42,12 +63,33 @@ impl<'a> FlowPaths<'a> {
         flow: FlowName<'a>,
         time: Duration,
     ) -> Option<(Vec<&'a str>, Duration)> {
-        let attachments = self.attachments.get(&flow)?;
-        let (earlier, later) =
-            attachments.split_at(attachments.partition_point(|attachment| attachment.0 <= time));
+        let (earlier, later) = self.split_attachments(flow, time)?;
         Some((
-            self.topology.trace_path(earlier.last()?.1, true),
-            later.first().map_or(Duration::MAX, |next| next.0),
+            self.topology.trace_path(earlier.last()?.channel, true),
+            later.first().map_or(Duration::MAX, |next| next.time),
         ))
+    }
+
+    /// Returns the nodes that those streams of `flow` which have `circuit_index` last joined before `time`.
+    pub fn find_stream_path(
+        &self,
+        flow: FlowName<'a>,
+        circuit_index: usize,
+        time: Duration,
+    ) -> Option<Vec<&'a str>> {
+        let mut earlier = self.split_attachments(flow, time)?.0.iter();
+        let attachment = earlier.rfind(|attachment| attachment.circuit_index == circuit_index)?;
+        Some(self.topology.trace_path(attachment.channel, true))
+    }
+
+    /// Returns the attachments of `flow` up to `time`, and the later ones.
+    fn split_attachments(
+        &self,
+        flow: FlowName<'a>,
+        time: Duration,
+    ) -> Option<(&[Attachment], &[Attachment])> {
+        let attachments = self.attachments.get(&flow)?;
+        let index = attachments.partition_point(|attachment| attachment.time <= time);
+        Some(attachments.split_at(index))
     }
 }

@@ -393,3 +393,16 @@ fn stall_counts_only_for_a_stream_whose_standby_is_intact() {
     });
     assert_eq!(measure_stalls(&records).sample_count, 0);
 }
+
+#[test]
+fn exchange_is_compared_with_the_round_trip_of_its_path() {
+    let mut records = load_records();
+    let port = records.histories["client0"].streams[0].application_port;
+    add_connection(&mut records, port.unwrap());
+    add_exchange(&mut records, 9, 130);
+    let report = assert_failures(&records, &["P3"]);
+    let chat = &report.propagation["chat"];
+    assert_eq!(chat.round_trip_ms.max, 65.0);
+    assert_eq!(chat.completion.round_trip_count.max, 2.0);
+    assert_eq!(chat.first_byte.excess_ms.p50, 5.0);
+}

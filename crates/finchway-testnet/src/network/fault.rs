@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use super::{
     Attachment, DOWNLINK_DEVICE, Host, NETWORK_ADDRESS, Network, UPLINK_DEVICE,
     frame::NODE_NUMBER_BITS,
-    wiring::{format_route, select_congestion_control},
+    wiring::{format_initial_window, format_route, select_congestion_control},
 };
 use crate::{
     records::FaultRecord,
@@ -87,7 +87,8 @@ impl Network {
         link.router
             .run_batch("ip", &format_address_rules("add", old_address))?;
         let route_attribute = select_congestion_control(namespace, scenario.congestion_control)?;
-        let route = format!("default src {new_address} {route_attribute}");
+        let initial_window = format_initial_window(&host.node.group);
+        let route = format!("default src {new_address} {initial_window} {route_attribute}");
         namespace.run_batch(
             "ip",
             &format!("route delete default\n{}", format_route("eth0", &route)),

@@ -144,6 +144,13 @@ impl LinkImpairments {
         }
     }
 
+    /// Returns the round trip between two nodes, without jitter and queues.
+    pub fn get_round_trip(&self, node_indices: [usize; 2]) -> Duration {
+        let [first_delay, second_delay] =
+            node_indices.map(|index| self.hosts[index].impairment.delay);
+        first_delay + second_delay + 2 * self.regions.get_delay(node_indices)
+    }
+
     /// Returns `None` if the packet is lost, or one of `addresses` belongs to no host.
     pub fn draw_due_time(
         &mut self,
@@ -170,7 +177,8 @@ impl LinkImpairments {
         source.last_due_time = source.last_due_time.max(due_time);
         let is_reordered = rng.random_bool(impairment.reorder_percent / 100.0);
         let reorder_delay = impairment.reorder_delay * u32::from(is_reordered);
-        Some(source.last_due_time + reorder_delay + self.regions.get_delay(addresses))
+        let region_delay = self.regions.get_delay([source_index, destination_index]);
+        Some(source.last_due_time + reorder_delay + region_delay)
     }
 }
 

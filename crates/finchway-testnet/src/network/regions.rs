@@ -1,9 +1,7 @@
 //! The delay between two hosts that is due to their regions.
 
-use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use super::frame::get_node_index;
 use crate::scenario::Scenario;
 
 pub struct RegionDelays {
@@ -37,8 +35,8 @@ impl RegionDelays {
         }
     }
 
-    pub fn get_delay(&self, addresses: [Ipv4Addr; 2]) -> Duration {
-        match addresses.map(|address| *self.region_indices.get(get_node_index(address))?) {
+    pub fn get_delay(&self, node_indices: [usize; 2]) -> Duration {
+        match node_indices.map(|index| *self.region_indices.get(index)?) {
             [Some(source), Some(destination)] => self.delays[source][destination],
             _ => Duration::ZERO,
         }
@@ -56,15 +54,14 @@ mod tests {
             region_delays = [{ between = ["west", "east"], delay = "40 ms" }]
         "#;
         let delays = RegionDelays::new(&toml::from_str(text).unwrap());
-        for (host_numbers, expected_ms) in [
-            ([1, 3], 40),
-            ([3, 2], 40),
-            ([1, 2], 0),
-            ([3, 4], 0),
-            ([1, 99], 0),
+        for (node_indices, expected_ms) in [
+            ([0, 2], 40),
+            ([2, 1], 40),
+            ([0, 1], 0),
+            ([2, 3], 0),
+            ([0, 98], 0),
         ] {
-            let addresses = host_numbers.map(|number| Ipv4Addr::new(10, 0, 0, number));
-            assert_eq!(delays.get_delay(addresses).as_millis(), expected_ms);
+            assert_eq!(delays.get_delay(node_indices).as_millis(), expected_ms);
         }
     }
 }

@@ -12,7 +12,7 @@ use anyhow::Result;
 use super::host::{AccessLink, Attachment};
 use super::namespace::Namespace;
 use super::shaping::{DOWNLINK_DEVICE, HOST_DEVICE, Shaping, UPLINK_DEVICE};
-use crate::scenario::{CongestionControl, Node, Scenario};
+use crate::scenario::{CongestionControl, Node, NodeGroup, Scenario};
 
 const MAC_ADDRESS: &str = "02:00:00:00:00:01";
 /// No frame is sent to this address, so the IP stack ignores an interface that has it.
@@ -58,12 +58,7 @@ pub fn attach_node(
     )?;
     core.run_batch("ip", &format_route(&link.core_device, &address))?;
 
-    // Emulated peers do not prioritize, so a full congestion window would delay their requests.
-    let initial_window = if node.group.peers.is_some() {
-        "initcwnd 200"
-    } else {
-        ""
-    };
+    let initial_window = format_initial_window(&node.group);
     let route_attribute = select_congestion_control(&namespace, scenario.congestion_control)?;
     let host_commands = format!("address add {address}/32 dev {HOST_DEVICE}\n")
         + &format_route(
@@ -72,6 +67,16 @@ pub fn attach_node(
         );
     namespace.run_batch("ip", &host_commands)?;
     Ok(Attachment { namespace, link })
+}
+
+/// Returns the attributes of a host's route that set TCP's initial windows.
+pub fn format_initial_window(group: &NodeGroup) -> String {
+    match group.initcwnd {
+        Some(segment_count) => format!("initcwnd {segment_count} initrwnd {segment_count}"),
+        // Emulated peers do not prioritize, so a full congestion window would delay their requests.
+        None if group.peers.is_some() => "initcwnd 200".to_owned(),
+        None => String::new(),
+    }
 }
 
 /// Makes `algorithm` the default of a host, and returns the attribute that its route needs.

@@ -10,6 +10,7 @@ use super::change::{self, ChangeReport};
 use super::check::Check;
 use super::latency::{LatencyInput, LatencyReport, get_undisrupted_records};
 use super::network::NetworkReport;
+use super::propagation::{PropagationReport, summarize_propagation};
 use super::queue::QueueReport;
 use super::resource::{self, EmulationReport, RoleReport};
 use crate::experiment::Experiment;
@@ -34,6 +35,8 @@ pub struct Report {
     /// By workload name.
     pub latency: BTreeMap<String, LatencyReport>,
     pub bulk: BTreeMap<String, BulkReport>,
+    /// Empty for Tor, and with `skip_history`.
+    pub propagation: BTreeMap<String, PropagationReport>,
     /// By node name.
     pub queues: BTreeMap<String, QueueReport>,
     pub roles: BTreeMap<String, RoleReport>,
@@ -85,6 +88,7 @@ impl Report {
             checks: Vec::new(),
             low_rate_workloads: list_relayed_workloads(Workload::has_added_latency),
             bulk_workloads: list_relayed_workloads(|workload| workload.kind.is_bulk()),
+            propagation: summarize_propagation(scenario, records),
             queues: queues
                 .map(|(name, queues)| (name.clone(), QueueReport::new(queues, &timeline.loaded)))
                 .collect(),

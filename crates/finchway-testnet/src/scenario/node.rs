@@ -23,6 +23,8 @@ pub struct NodeGroup {
     pub queue: QueueKind,
     /// The host requests ECN on the connections that it opens, and its fq_codel marks packets.
     pub ecn: bool,
+    /// The `initcwnd` and `initrwnd` of the host's route, in segments. Absent means the kernel's.
+    pub initcwnd: Option<u32>,
     pub shaper: ShaperLocation,
     /// The depth of each shaped direction's drop-tail FIFO, at its initial rate.
     pub fifo: TimeSpan,
@@ -107,6 +109,7 @@ impl Default for NodeGroup {
             downlink: None,
             queue: QueueKind::Fifo,
             ecn: false,
+            initcwnd: None,
             shaper: ShaperLocation::Router,
             fifo: TimeSpan(Duration::from_millis(100)),
             burst: TimeSpan(Duration::from_millis(1)),

@@ -26,6 +26,7 @@ const RATE_RANGE: RangeInclusive<Rate> =
 const BURST_LOSS_DURATION_RANGE: RangeInclusive<TimeSpan> =
     MIN_INTERVAL..=TimeSpan(Duration::from_secs(60));
 /// The kernel's smallest quota is 1 ms, and the period is 100 ms.
+const INITCWND_RANGE: RangeInclusive<u32> = 1..=1000;
 const CPU_QUOTA_RANGE: RangeInclusive<f64> = 0.01..=1024.0;
 const MIN_INTERVAL: TimeSpan = TimeSpan(Duration::from_millis(1));
 
@@ -120,6 +121,7 @@ fn validate_group(group: &NodeGroup) -> Result<(), Rejection> {
         Some(group.burst_loss_duration),
         BURST_LOSS_DURATION_RANGE,
     )?;
+    require_range("initcwnd", group.initcwnd, INITCWND_RANGE)?;
     require_range("cpu_quota", group.cpu_quota, CPU_QUOTA_RANGE)?;
     require(
         group.cpu_quota.is_none() || group.kind != NodeKind::Server,
