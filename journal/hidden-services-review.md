@@ -33,6 +33,14 @@ When a new route is drawn, it still avoids a guard that is another route's gatew
 
 No stream failed, and no byte was wrong. With a dozen relays, a gateway is often a vanguard of the other route. A secret guard is worth more than those seconds.
 
+### The same leak, through failures
+
+A second reading, which added the authorities' seeds, the selection of stores and the descriptor's layers, found one more way. For 5 s, a session avoids the relay at which a circuit has failed, also as a gateway or third hop.
+A circuit that the client closes itself has no reporting hop, so it counts against the guard. A service can cause that at will, with an unexpected message. It then lists a candidate beside another gateway, and a candidate that the client never takes is its guard.
+
+A failure now records whether it was at a guard or vanguard, and those are avoided only in these two positions. The cost is one futile join if a failed guard is also a gateway.
+This too was found by reading, and has a unit test, `a_gateway_is_not_avoided_for_having_failed_as_the_guard_or_the_vanguard`.
+
 ## State that a peer can make a node hold
 
 - **One client can take all streams of a public service.** It opened 683, the limit on a node with three services, and another client's connections were reset.

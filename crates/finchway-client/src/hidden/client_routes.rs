@@ -38,10 +38,34 @@ const SPARE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// circuits, so there are at most eight in ten minutes.
 pub type ClientPath = RecentRelays<8, 10>;
 
+/// A relay at which a circuit has failed.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct FailedHop {
+    relay: Identity,
+    /// The relay was that circuit's guard or vanguard.
+    is_secret: bool,
+}
+
+impl FailedHop {
+    /// Returns `None` if `failure` is behind the last hop of `route`.
+    pub fn find(route: &[Identity], failure: HopFailure) -> Option<Self> {
+        Some(Self {
+            relay: *route.get(failure.position)?,
+            is_secret: failure.position < SECRET_HOP_COUNT,
+        })
+    }
+
+    /// Attributes a failure behind `route` to its last hop.
+    pub fn find_or_last(route: &[Identity], failure: HopFailure) -> Self {
+        let position = failure.position.min(route.len() - 1);
+        Self::find(route, HopFailure::at(position)).expect("the route has that position")
+    }
+}
+
 /// The relays that a new route should not have.
 #[derive(Clone, Default)]
 pub struct Avoidance {
-    pub failed_relays: Vec<Identity>,
+    pub failed_hops: Vec<FailedHop>,
     /// The routes of the circuits whose failures the new one should not share.
     pub routes: Vec<Vec<Identity>>,
 }
@@ -49,14 +73,17 @@ pub struct Avoidance {
 impl Avoidance {
     fn compute_cost(&self, relay: &Identity) -> (bool, usize) {
         let routes = self.routes.iter().filter(|route| route.contains(relay));
-        (self.failed_relays.contains(relay), routes.count())
+        let has_failed = self.failed_hops.iter().any(|hop| hop.relay == *relay);
+        (has_failed, routes.count())
     }
 
     /// The cost of `relay` as a third hop or gateway. Guards and vanguards are not avoided there,
-    /// since a service could find them by the relays that the client never chooses.
+    /// since a service could find them by the relays that the client never chooses. That includes
+    /// failed ones: a service can make the client close a circuit, which counts against its guard.
     pub fn compute_visible_cost(&self, relay: &Identity) -> (bool, usize) {
         let routes = (self.routes.iter()).filter(|route| route[SECRET_HOP_COUNT..].contains(relay));
-        (self.failed_relays.contains(relay), routes.count())
+        let has_failed = (self.failed_hops.iter()).any(|hop| hop.relay == *relay && !hop.is_secret);
+        (has_failed, routes.count())
     }
 
     fn excludes_third_hop(&self, relay: &Identity) -> bool {
@@ -246,10 +273,10 @@ impl HiddenNode {
     async fn keep_spares(self: Arc<Self>) {
         let mut builds = FuturesUnordered::new();
         let mut pending_routes: Vec<Vec<Identity>> = Vec::new();
-        let mut failed_relays = Vec::new();
+        let mut failed_hops = Vec::new();
         loop {
             let mut avoidance = Avoidance {
-                failed_relays: failed_relays.clone(),
+                failed_hops: failed_hops.clone(),
                 routes: pending_routes.clone(),
             };
             {
@@ -269,7 +296,7 @@ impl HiddenNode {
                 avoidance.routes.extend(routes);
             }
             while avoidance.routes.len() < SPARE_COUNT
-                && failed_relays.len() < SPARE_COUNT
+                && failed_hops.len() < SPARE_COUNT
                 && let Ok(view) = self.get_view()
                 && let Ok(relays) = self.draw_client_route(&view, |_| true, None, &avoidance)
             {
@@ -289,11 +316,11 @@ impl HiddenNode {
                     pending_routes.remove(index.expect("each build has its route"));
                     match result {
                         Ok(circuit) => self.spares.state.lock().circuits.push((relays, circuit)),
-                        Err(failure) => failed_relays.push(route[failure.position.min(2)]),
+                        Err(failure) => failed_hops.push(FailedHop::find_or_last(&route, failure)),
                     }
                 }
                 () = self.spares.demand_changed.notified() => {}
-                () = sleep(SPARE_CHECK_INTERVAL) => failed_relays.clear(),
+                () = sleep(SPARE_CHECK_INTERVAL) => failed_hops.clear(),
             }
         }
     }
@@ -301,16 +328,36 @@ impl HiddenNode {
 
 #[cfg(test)]
 mod tests {
+    use finchway_protocol::{onion::Report, reason::TeardownReason};
+
     use super::*;
 
     #[test]
     fn a_gateway_is_not_avoided_for_being_the_guard_or_the_vanguard() {
         let route = [1, 2, 3, 4].map(|byte| Identity([byte; 32]));
         let avoidance = Avoidance {
-            failed_relays: Vec::new(),
+            failed_hops: Vec::new(),
             routes: vec![route.to_vec()],
         };
         let use_counts = route.map(|relay| avoidance.compute_visible_cost(&relay).1);
         assert_eq!(use_counts, [0, 0, 1, 1]);
+    }
+
+    /// The report has no position if the client has closed the circuit itself.
+    #[test]
+    fn a_gateway_is_not_avoided_for_having_failed_as_the_guard_or_the_vanguard() {
+        let route = [1, 2, 3, 4].map(|byte| Identity([byte; 32]));
+        let positions = [None, Some(0), Some(1), Some(2)];
+        for (index, position) in positions.into_iter().enumerate() {
+            let reason = TeardownReason::ProtocolViolation;
+            let failure = HopFailure::from_report(Report { position, reason });
+            let avoidance = Avoidance {
+                failed_hops: vec![FailedHop::find_or_last(&route, failure)],
+                routes: Vec::new(),
+            };
+            assert!(avoidance.compute_cost(&route[index]).0);
+            let is_avoided = avoidance.compute_visible_cost(&route[index]).0;
+            assert_eq!(is_avoided, index >= SECRET_HOP_COUNT, "index {index}");
+        }
     }
 }

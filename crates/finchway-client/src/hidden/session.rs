@@ -38,7 +38,7 @@ use self::{
 use super::{
     HiddenNode, SessionKey,
     builder::HopFailure,
-    client_routes::{Avoidance, ClientPath, list_identities},
+    client_routes::{Avoidance, ClientPath, FailedHop, list_identities},
     compute_retry_delay,
 };
 use crate::{
@@ -117,7 +117,7 @@ pub struct Session {
     instances: HashMap<OnionPublicKey, Instance>,
     /// The instance of the latest descriptor, to which new streams go.
     current_instance: Option<OnionPublicKey>,
-    failed_relays: HashMap<Identity, Instant>,
+    failed_hops: HashMap<FailedHop, Instant>,
     fetch_task: Option<Task>,
     /// The fetches since the latest join.
     fetch_count: u32,
@@ -147,7 +147,7 @@ impl Session {
             lanes: BTreeMap::new(),
             instances: HashMap::new(),
             current_instance: None,
-            failed_relays: HashMap::new(),
+            failed_hops: HashMap::new(),
             fetch_task: None,
             fetch_count: 0,
             next_fetch_time: Instant::now(),
@@ -357,8 +357,8 @@ impl Session {
                 HopFailure::from_report(report)
             }
         };
-        self.failed_relays
-            .insert(route[failure.position.min(route.len() - 1)], now);
+        self.failed_hops
+            .insert(FailedHop::find_or_last(&route, failure), now);
     }
 
     /// Fails the streams that cannot continue, and gives each other one a lane.
@@ -478,7 +478,7 @@ impl Session {
             let lane_id = self.obtain_lane(current, false, |_| true, clock.now);
             needs_resume.entry(lane_id).or_default();
         }
-        self.failed_relays
+        self.failed_hops
             .retain(|_, time| clock.now - *time < FAILURE_MEMORY);
         for lane_id in Vec::from_iter(self.lanes.keys().copied()) {
             let mut lane = self.lanes.remove(&lane_id).expect("the lane exists");
@@ -514,7 +514,7 @@ impl Session {
     ) -> Result<(), StreamError> {
         let (node, view) = (&self.node, self.node.get_view()?);
         let avoidance = Avoidance {
-            failed_relays: self.failed_relays.keys().copied().collect(),
+            failed_hops: self.failed_hops.keys().copied().collect(),
             routes: lane
                 .iter_avoided_circuits()
                 .map(|circuit| circuit.route.clone())

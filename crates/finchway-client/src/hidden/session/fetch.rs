@@ -14,7 +14,7 @@ use crate::{
     error::StreamError,
     hidden::{
         HiddenNode,
-        client_routes::{Avoidance, ClientPath, list_identities},
+        client_routes::{Avoidance, ClientPath, FailedHop, list_identities},
     },
     random::create_rng,
 };
@@ -58,7 +58,7 @@ impl HiddenNode {
                         self.exchange_descriptor(circuit, [&third_hop, store], key, None)
                             .await
                     };
-                    (fetch.await).map_err(|failure| relays.get(failure.position).copied())
+                    (fetch.await).map_err(|failure| FailedHop::find(&relays, failure))
                 });
             }
             match timeout(STORE_STALL_TIMEOUT, requests.next()).await {
@@ -70,7 +70,7 @@ impl HiddenNode {
                     Err(_) => miss_count += 1,
                 },
                 Ok(Some(Ok(None))) => miss_count += 1,
-                Ok(Some(Err(failed_relay))) => avoidance.failed_relays.extend(failed_relay),
+                Ok(Some(Err(failed_hop))) => avoidance.failed_hops.extend(failed_hop),
                 Ok(None) => break,
                 Err(_) => {}
             }
