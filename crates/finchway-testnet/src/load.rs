@@ -149,11 +149,9 @@ fn start_flows(
         }
         flow.peers = flow.source.node.group.peers.and(peers).cloned();
         if has_bare_path && index < MAX_BARE_FLOWS_PER_WORKLOAD {
-            let mut bare_flow = flow.clone();
-            bare_flow.destination = bare_path::start_forwarders(&flow, network, tasks)?;
-            bare_flow.is_direct = true;
+            let forwarder_address = bare_path::start_forwarders(&flow, network, tasks)?;
             tasks.spawn(latency::run_interactive_flow(
-                bare_flow,
+                flow.create_bare_counterpart(forwarder_address),
                 recorder.timeline.bare.clone(),
             ));
         }

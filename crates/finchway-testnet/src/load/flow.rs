@@ -40,6 +40,8 @@ pub struct Flow {
     pub peers: Option<Arc<Peers>>,
     pub recorder: Arc<Recorder>,
     rng: Xoshiro256PlusPlus,
+    /// Is added to the seed of every request.
+    seed_offset: u64,
 }
 
 /// A registered exchange and the time at which it starts.
@@ -72,6 +74,18 @@ impl Flow {
             peers: None,
             recorder,
             rng,
+            seed_offset: 0,
+        }
+    }
+
+    /// Returns a flow to `forwarder_address` with the same sizes and intervals. Its requests have other
+    /// seeds, because a server takes a known seed for a repeated request.
+    pub fn create_bare_counterpart(&self, forwarder_address: SocketAddr) -> Self {
+        Self {
+            destination: forwarder_address,
+            is_direct: true,
+            seed_offset: 1,
+            ..self.clone()
         }
     }
 
@@ -185,7 +199,7 @@ impl Flow {
         Request {
             workload_index: self.recorder.workload_index,
             flow_index: self.index,
-            seed: self.rng.random(),
+            seed: self.rng.random::<u64>().wrapping_add(self.seed_offset),
             request_bytes: workload.request_size.sample(&mut self.rng),
             response_bytes: workload.response_size.sample(&mut self.rng),
         }

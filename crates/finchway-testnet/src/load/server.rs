@@ -54,11 +54,7 @@ async fn serve_requests(
             .get(request.workload_index)
             .ok_or(CorruptPayload)?;
         *workload_index = request.workload_index;
-        // A flow on the bare path draws the same seeds as its counterpart.
-        if std::mem::take(&mut is_first_request)
-            && recorder.clock.now() >= recorder.timeline.idle.start
-            && !first_seeds.lock().insert(request.seed)
-        {
+        if std::mem::take(&mut is_first_request) && !first_seeds.lock().insert(request.seed) {
             recorder.record_error(
                 &anyhow!(CorruptPayload).context("a request reached its destination twice"),
             );

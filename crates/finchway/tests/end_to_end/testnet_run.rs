@@ -114,6 +114,27 @@ fn run_scenario(scenario: &str, options: &[&str], skip_causes: &[&str]) -> Optio
 }
 
 #[test]
+fn late_request_on_the_bare_path_is_not_taken_for_a_repeated_one() {
+    let scenario = r#"
+        version = 1
+        phases = { bare = "10 ms", idle = "100 ms", warm_up = "0 s", loaded = "100 ms", drain = "30 s" }
+        nodes = [
+          { name = "authority", kind = "authority" },
+          { name = "guard", roles = ["guard"] },
+          { name = "middle", roles = ["middle"], delay = "10 ms" },
+          { name = "exit", roles = ["exit"] },
+          { name = "client", kind = "client" },
+          { name = "server", kind = "server" },
+        ]
+        workloads = [{ name = "chat", start_spread = "1 ms", interval = ["1 s", "1 s"] }]
+    "#;
+    if let Some(report) = run_scenario(scenario, &[], &[]) {
+        assert_eq!(report["latency"]["chat"]["bare_ms"]["sample_count"], 1);
+        assert_untimed_checks_pass(&report);
+    }
+}
+
+#[test]
 fn impairments_apply_to_plain_tcp_from_a_clean_host() {
     let scenario = r#"
         version = 1
