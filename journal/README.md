@@ -139,6 +139,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [upgrades](upgrades.md): Passing streams to the next program by `execve`.
 - [operations](operations.md): `testnet up`, `status` and the Debian package.
 - [manual-structure](manual-structure.md): The manual's layout, and which known issues are not bugs.
+- [newcomer-check](newcomer-check.md): The manual followed by a new user, and the package under systemd.
 - [exit-resolver](exit-resolver.md): An exit's DNS, and reporting its own failures.
 - [quota](quota.md): The monthly quota under a wrong clock.
 
