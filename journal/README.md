@@ -86,6 +86,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [unused-circuits](unused-circuits.md): Counting spare and idle circuits as a tenth, and admitting their next stream.
 - [former-primaries](former-primaries.md): Freeing the slots of a circuit that its streams have left.
 - [address-changes](address-changes.md): Learning of a new address from netlink.
+- [heartbeats](heartbeats.md): Less than half as many packets on an idle link, within the same bound on teardowns.
 - [idle-circuits](idle-circuits.md): Rare heartbeats for circuits without streams: built, measured, and removed to keep P2.
 - [dormant-clients](dormant-clients.md): An unused client closes its circuits, and downloads the directory rarely.
 

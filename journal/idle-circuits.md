@@ -75,7 +75,7 @@ With idle circuits, the other cases of `shared-line` recovered in 9.2 s (four ti
 
 ## Not built
 
-These two would save packets also on links with streams:
+These two would save packets also on links with streams. The first was [built later](heartbeats.md).
 
 - Answering a heartbeat at once would save one of four packets on a link with streams, since the ACK would share the answer. It needs one end to follow the other's phase.
 - A client's own heartbeats could always be slow, if only the failures of relays had to keep the bound in a chain. By calculation that saves 40% of its packets. The guard would measure its downlink less often.

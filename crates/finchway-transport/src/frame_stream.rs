@@ -31,7 +31,7 @@ impl FrameStream {
             input: Vec::with_capacity(8 * MAX_FRAME_SIZE),
             consumed_length: 0,
             output: Vec::new(),
-            heartbeats: HeartbeatSender::new(Instant::now()),
+            heartbeats: HeartbeatSender::new(true, Instant::now()),
         }
     }
 

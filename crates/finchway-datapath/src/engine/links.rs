@@ -2,9 +2,11 @@
 
 mod control_frames;
 mod padding;
+mod timers;
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    cmp::Reverse,
+    collections::{BTreeSet, BinaryHeap, VecDeque},
     io,
     ops::{Deref, Index, IndexMut},
     time::Instant,
@@ -35,6 +37,8 @@ pub(super) struct Links {
     readable_links: VecDeque<LinkKey>,
     /// Links whose control frames wait for a write to share: until when, and since when.
     deferred_links: BTreeSet<(Instant, LinkKey, Instant)>,
+    /// No entry is later than its link's next timeout.
+    timers: BinaryHeap<Reverse<(Instant, LinkKey)>>,
     padding_resumes_at: Instant,
     read_buffer: Box<[u8]>,
     record_buffer: Vec<u8>,
@@ -47,6 +51,7 @@ impl Links {
             extensions,
             readable_links: VecDeque::new(),
             deferred_links: BTreeSet::new(),
+            timers: BinaryHeap::new(),
             padding_resumes_at: now,
             read_buffer: vec![0; IO_BUFFER_SIZE].into(),
             record_buffer: Vec::new(),
@@ -186,6 +191,9 @@ impl Links {
             // The control flow stays ready, so that the writable event leads to another write.
             context.scheduler.mark_ready(link.control_flow, context.now);
             context.scheduler.block_socket(socket, Urgency::Interactive);
+        }
+        if link.timer_at.is_none() {
+            self.arm_link_timer(key);
         }
         context.egress.record_write(socket, byte_count, context.now);
         context.count_write(byte_count);

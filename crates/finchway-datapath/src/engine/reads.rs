@@ -196,6 +196,7 @@ impl Engine {
                     circuit_id,
                     request,
                 } => {
+                    self.links[key].is_client_link |= request.position == 0;
                     request_count += 1;
                     self.circuit_request_count += 1;
                     let is_excess = request_count > GUARANTEED_REQUESTS_PER_READ

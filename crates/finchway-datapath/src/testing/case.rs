@@ -117,8 +117,13 @@ impl Case {
         self.peer_links
             .iter_mut()
             .for_each(PeerLink::exchange_frames);
-        for wire in &self.network.wires {
-            has_moved |= wire.deliver_bytes(0, usize::MAX) | wire.deliver_bytes(1, usize::MAX);
+        for (index, wire) in self.network.wires.iter().enumerate() {
+            for side in [0, 1] {
+                let receiver = 2 * index + 1 - side;
+                if !(self.network.nodes.iter()).any(|node| node.blocks_input(receiver)) {
+                    has_moved |= wire.deliver_bytes(side, usize::MAX);
+                }
+            }
         }
         for node in 0..NODE_COUNT {
             for worker in 0..self.network.nodes[node].workers.len() {

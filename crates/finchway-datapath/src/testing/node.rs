@@ -18,6 +18,8 @@ pub(super) struct Node {
     pub shared: Arc<Shared>,
     pub workers: Vec<Worker>,
     pub is_paused: bool,
+    /// No bytes reach the node. Its own still leave, since the wires have no congestion window.
+    pub is_input_cut: bool,
     pub suspended_duration: Duration,
 }
 
@@ -46,8 +48,15 @@ impl Node {
             shared,
             workers: workers.collect(),
             is_paused: false,
+            is_input_cut: false,
             suspended_duration: Duration::ZERO,
         }
+    }
+
+    /// Returns whether the node has the socket with `descriptor`, and its input is cut.
+    pub fn blocks_input(&self, descriptor: usize) -> bool {
+        let has_socket = |worker: &Worker| worker.registrations.contains_key(&descriptor);
+        self.is_input_cut && self.workers.iter().any(has_socket)
     }
 
     pub fn post_command(&mut self, worker: usize, command: Command) {

@@ -62,3 +62,21 @@ fn withdrawn_timeout_warning_does_not_shorten_the_next_tolerated_pause() {
         assert_eq!(count_teardowns(&case, EXIT), 0, "start_ms {start_ms}");
     }
 }
+
+#[test]
+fn one_way_cut_and_two_pauses_in_turn_end_within_five_seconds() {
+    for interval_ms in (500..=1700).step_by(100) {
+        let mut case = open_idle_stream(ENDPOINT, 1, (200, 200));
+        let interval = Duration::from_millis(interval_ms);
+        case.network.nodes[GUARD].is_input_cut = true;
+        run_in_steps(&mut case, interval);
+        case.network.nodes[MIDDLE].is_paused = true;
+        run_in_steps(&mut case, interval);
+        case.network.nodes[EXIT].is_paused = true;
+        run_in_steps(&mut case, 5 * SECOND - 2 * interval);
+        assert!(
+            count_teardowns(&case, ENDPOINT) > 0,
+            "interval_ms {interval_ms}"
+        );
+    }
+}

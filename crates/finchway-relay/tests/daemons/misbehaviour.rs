@@ -242,7 +242,7 @@ async fn a_malformed_frame_closes_only_its_link() {
     ] {
         let (mut link, _) = open_raw_link(&network, 0).await;
         link.stream.write_all(&bytes).await.unwrap();
-        // Heartbeats may precede the relay's read. Six precede the heartbeat timeout, which would
+        // Heartbeats may precede the relay's read. Four precede the heartbeat timeout, which would
         // close this silent link anyway. `TEST_TIMEOUT` is a sixth of the shortest idle timeout.
         let mut heartbeat_count = 0;
         let find_unexpected_frame = link.find_frame(|frame| {

@@ -80,22 +80,22 @@ impl Links {
         context.scheduler.mark_ready(link.control_flow, context.now);
     }
 
-    /// Sends a heartbeat if one is due within `lead_time`. Returns why the link must close, if it must.
+    /// Sends a heartbeat if one is due. Returns why the link must close, if it must.
     pub fn run_link_timers(
         &mut self,
         key: LinkKey,
-        lead_time: Duration,
         context: &mut Context,
     ) -> Result<(), TeardownReason> {
-        context
-            .ingress
-            .maintain_link(self.links[key].socket_index, context.now);
-        self.send_announcements(context);
-        if self.links[key].run_timers(lead_time, context.now)? {
-            context.statistics.heartbeat_count += 1;
-            self.schedule_control_flow(key, 0, context);
+        if self.links[key].run_timers(context.now)? {
+            self.schedule_heartbeat(key, context);
         }
+        self.arm_link_timer(key);
         Ok(())
+    }
+
+    fn schedule_heartbeat(&mut self, key: LinkKey, context: &mut Context) {
+        context.statistics.heartbeat_count += 1;
+        self.schedule_control_flow(key, 0, context);
     }
 
     pub fn handle_hello(
@@ -108,7 +108,9 @@ impl Links {
     }
 
     pub fn handle_heartbeat(&mut self, key: LinkKey, elapsed_micros: u32, context: &mut Context) {
-        self.links[key].record_heartbeat(elapsed_micros, context.now);
+        if self.links[key].handle_heartbeat(elapsed_micros, context.now) {
+            self.schedule_heartbeat(key, context);
+        }
         let socket = self.links[key].socket_index;
         let interval = Duration::from_micros(elapsed_micros.into());
         let delay = context

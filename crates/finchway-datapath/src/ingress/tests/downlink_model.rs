@@ -112,7 +112,7 @@ impl DownlinkModel {
                 announcement_count: 0,
                 supply: TokenBucket::new(0.0, 0.0, now),
                 rate: PeerRate::default(),
-                heartbeats: HeartbeatSender::new(now),
+                heartbeats: HeartbeatSender::new(false, now),
                 heartbeat_arrived_at: now,
                 pending_rates: VecDeque::new(),
                 path_idle_at: now,
