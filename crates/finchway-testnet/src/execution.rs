@@ -32,7 +32,9 @@ impl Experiment {
             self.format_variant()
         );
         barrier.wait_for_machines()?;
+        let before_start = monitor::CpuReading::read_counters()?;
         let mut daemons = system::start_daemons(self, network, node_directory)?;
+        let start_times = monitor::CpuReading::read_counters()?.compute_times_since(&before_start);
         let timeline = Timeline::new(&self.scenario.phases);
         let peers = load::Peers::start(network, &mut daemons, &timeline)?;
         let processes: Vec<_> = daemons
@@ -65,7 +67,7 @@ impl Experiment {
                 scope.spawn(|| monitor::sample_queues(network, clock, timeline.loaded.end));
             let processes = scope
                 .spawn(|| monitor::measure_processes(&processes, clock, timeline.loaded.clone()));
-            let machine = scope.spawn(|| monitor::measure_machine(clock, timeline.loaded.end));
+            let machine = scope.spawn(|| monitor::measure_machine(clock, timeline.loaded.clone()));
             let emulation = scope.spawn(|| self.control_network(network, &timeline, clock));
             let relay_samples = loaded_relay.map(|&(host, pid)| {
                 let end_time = timeline.loaded.end;
@@ -90,6 +92,7 @@ impl Experiment {
                 machines: vec![MachineRecords {
                     index: network.get_machine_index().unwrap_or_default(),
                     tunnel,
+                    start_times,
                     ..join_thread(machine)?
                 }],
                 ready_times: system::collect_ready_times(&daemons),

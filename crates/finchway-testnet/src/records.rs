@@ -209,6 +209,23 @@ pub struct MachineRecords {
     pub steal_shares: Vec<f32>,
     pub used_memory_bytes: u64,
     pub tunnel: TunnelRecords,
+    /// From the start of this machine's first daemon until all of them were ready.
+    pub start_times: CpuTimes,
+    pub loaded_times: CpuTimes,
+}
+
+/// What the CPUs of a machine did during a period, in seconds for each CPU.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct CpuTimes {
+    pub elapsed: f64,
+    pub user: f64,
+    /// Mostly sending and receiving packets.
+    pub kernel: f64,
+    /// Idle, while a task waited for the disk.
+    pub disk: f64,
+    /// Waiting for the host of a virtual machine.
+    pub steal: f64,
+    pub idle: f64,
 }
 
 /// What arrived from the other machines during the loaded phase.

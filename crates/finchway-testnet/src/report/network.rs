@@ -2,6 +2,7 @@
 
 mod flows;
 mod outliers;
+mod time_use;
 mod view;
 
 use std::collections::{BTreeMap, HashMap};
@@ -18,6 +19,7 @@ use crate::statistics::Distribution;
 use crate::timeline::Timeline;
 use flows::{ExcessLatency, measure_flows};
 use outliers::Outliers;
+use time_use::TimeUse;
 use view::{RunView, compute_mean};
 
 /// The start of the loaded phase in which a generated network opens its streams and settles.
@@ -56,6 +58,7 @@ pub struct NetworkReport {
     pub opening: ExcessLatency,
     pub by_saturated_relay_count: BTreeMap<usize, ExcessLatency>,
     pub outliers: Outliers,
+    pub time_use: TimeUse,
     /// Empty without `external_machine_faults`.
     pub outages: Vec<MachineOutage>,
 }
@@ -120,6 +123,7 @@ impl NetworkReport {
                 .map(|(&count, flows)| (count, ExcessLatency::new(flows, run.loaded.end)))
                 .collect(),
             outliers: Outliers::new(&run, &flows),
+            time_use: TimeUse::new(&run, &flows),
             outages: records.outages.clone(),
         }
     }

@@ -73,6 +73,10 @@ impl<'a> RunView<'a> {
         shares.map(|&share| 100.0 * f64::from(share)).collect()
     }
 
+    pub fn is_saturated(&self, node: &str) -> bool {
+        (self.uplink_use.get(node)).is_some_and(|&percent| percent >= MIN_SATURATED_PERCENT)
+    }
+
     /// Groups `flows` by the number of saturated relays on their path.
     pub fn group_by_saturation<'b>(
         &self,
@@ -80,11 +84,7 @@ impl<'a> RunView<'a> {
     ) -> BTreeMap<usize, Vec<&'b FlowLatency<'b>>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for flow in flows {
-            let percents = flow
-                .path
-                .iter()
-                .filter_map(|&node| self.uplink_use.get(node));
-            let saturated = percents.filter(|&&percent| percent >= MIN_SATURATED_PERCENT);
+            let saturated = flow.path.iter().filter(|node| self.is_saturated(node));
             groups.entry(saturated.count()).or_default().push(flow);
         }
         groups
