@@ -45,6 +45,7 @@ use self::{
     metrics::RelayCollector,
     quota::{Quota, QuotaLevel},
     state::RelayState,
+    store::DescriptorStore,
     uplink::SharedUplink,
 };
 use crate::{
@@ -145,7 +146,7 @@ impl Relay {
             ),
             endpoint_history: Default::default(),
             gateway: Default::default(),
-            descriptor_store: Default::default(),
+            descriptor_store: DescriptorStore::new(data_directory.clone()),
             stop_history: Default::default(),
             stream_destinations: Default::default(),
             links: LinkTable::default(),
@@ -162,6 +163,7 @@ impl Relay {
         tasks.spawn_control(state.clone().follow_directory());
         tasks.spawn_control(state.clone().enforce_quota());
         tasks.spawn_control(state.clone().maintain_line_rates(data_directory));
+        tasks.spawn_control(state.clone().keep_descriptors_saved());
         tasks.spawn_control(retest_full_uplink(state.clone()));
         tasks.spawn_control(state.exit_host.clone().purge_resolver_cache());
         state.server.restore_streams(inherited.streams, |stream| {
@@ -238,6 +240,7 @@ impl Relay {
     /// Starts to save what the relay otherwise saves only at intervals.
     pub fn save_state(&self) {
         self.0.quota.save_exact_usage(self.0.get_traffic_bytes());
+        self.0.descriptor_store.save_descriptors();
     }
 
     /// Calls `execute` with the descriptor of the relay's state. If that returns, the relay continues.

@@ -1,8 +1,10 @@
-//! Keeps the descriptors of hidden services in memory, and answers the streams that carry them.
+//! Keeps the descriptors of hidden services, and answers the streams that carry them.
 //!
 //! Keys cost nothing, so anybody can fill a store. Its capacity therefore has two halves. The *reserved*
 //! one evicts nothing, so a flood does not affect the services that were there before it. The *overflow*
 //! evicts its least recently used descriptor, so a flood that has ended excludes no service.
+
+mod file;
 
 use std::{
     io,
@@ -15,12 +17,15 @@ use finchway_directory::hidden::{
     BlindedKey, DESCRIPTOR_SIZE, FETCH_PORT, ServiceDescriptor, UPLOAD_PORT,
 };
 use finchway_protocol::{message::TargetKind, reason::ResetReason};
+use finchway_storage::DataDirectory;
 use finchway_transport::{Circuit, CircuitEvent, PendingStream};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    time::timeout,
+    sync::{Notify, OnceCell},
+    task::spawn_blocking,
+    time::{sleep, timeout},
 };
 
 use super::state::RelayState;
@@ -36,7 +41,17 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(20);
 const STORE_CIRCUIT_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_STORE_STREAMS: usize = 4;
 
-pub struct DescriptorStore(Mutex<Tables>);
+/// Bounds the writes to the disk, in bytes per second. A crash loses the uploads since the last one.
+const MAX_SAVE_RATE: f64 = 10_000.0;
+
+/// A service uploads only every hour or so, and cannot tell that a store has restarted. So the
+/// descriptors are saved.
+pub struct DescriptorStore {
+    /// Verifying a full file takes seconds, for which only the store's requests wait.
+    tables: OnceCell<Mutex<Tables>>,
+    data_directory: Arc<DataDirectory>,
+    uploads: Notify,
+}
 
 struct Tables {
     /// In the order of their uploads, so the expired ones come first.
@@ -46,22 +61,22 @@ struct Tables {
 
 struct StoredDescriptor {
     descriptor: ServiceDescriptor,
-    uploaded_at: Instant,
+    expires_at: Instant,
 }
 
 impl StoredDescriptor {
     fn is_expired(&self, now: Instant) -> bool {
-        now - self.uploaded_at >= DESCRIPTOR_LIFETIME
+        now >= self.expires_at
     }
 }
 
-impl Default for DescriptorStore {
+impl Default for Tables {
     fn default() -> Self {
         // A bounded cache would allocate its whole table in advance.
-        Self(Mutex::new(Tables {
+        Self {
             reserved: LruCache::unbounded(),
             overflow: LruCache::unbounded(),
-        }))
+        }
     }
 }
 
@@ -85,10 +100,17 @@ impl Tables {
                 table.pop_lru();
             }
         }
-        let stored = StoredDescriptor {
-            descriptor,
-            uploaded_at: now,
-        };
+        let expires_at = now + DESCRIPTOR_LIFETIME;
+        self.append_descriptor(
+            key,
+            StoredDescriptor {
+                descriptor,
+                expires_at,
+            },
+        );
+    }
+
+    fn append_descriptor(&mut self, key: BlindedKey, stored: StoredDescriptor) {
         if self.reserved.len() < HALF_CAPACITY.get() {
             self.reserved.put(key, stored);
             return;
@@ -101,6 +123,29 @@ impl Tables {
 }
 
 impl DescriptorStore {
+    pub fn new(data_directory: Arc<DataDirectory>) -> Self {
+        Self {
+            tables: OnceCell::new(),
+            data_directory,
+            uploads: Notify::new(),
+        }
+    }
+
+    async fn load_tables(&self) -> &Mutex<Tables> {
+        let load = async || {
+            let data_directory = self.data_directory.clone();
+            let tables = spawn_blocking(move || file::load_tables(&data_directory)).await;
+            Mutex::new(tables.unwrap_or_default())
+        };
+        self.tables.get_or_init(load).await
+    }
+
+    /// Starts to write the descriptors, and returns their size.
+    pub fn save_descriptors(&self) -> usize {
+        let save = |tables: &Mutex<Tables>| file::save_tables(&tables.lock(), &self.data_directory);
+        self.tables.get().map_or(0, save)
+    }
+
     /// Reads a descriptor if `is_upload`, and then writes the one that is held for `key`, if any.
     async fn answer_request(
         &self,
@@ -108,13 +153,17 @@ impl DescriptorStore {
         key: BlindedKey,
         is_upload: bool,
     ) -> io::Result<()> {
+        let tables = self.load_tables().await;
         if is_upload {
             let mut bytes = vec![0; DESCRIPTOR_SIZE];
             stream.read_exact(&mut bytes).await?;
             let descriptor = ServiceDescriptor::verify(&bytes, &key).map_err(io::Error::other)?;
-            (self.0.lock()).insert_descriptor(key, descriptor, Instant::now());
+            tables
+                .lock()
+                .insert_descriptor(key, descriptor, Instant::now());
+            self.uploads.notify_one();
         }
-        let held = self.0.lock().find_descriptor(&key, Instant::now());
+        let held = tables.lock().find_descriptor(&key, Instant::now());
         if let Some(descriptor) = held {
             stream.write_all(descriptor.as_bytes()).await?;
         }
@@ -123,6 +172,14 @@ impl DescriptorStore {
 }
 
 impl RelayState {
+    pub(super) async fn keep_descriptors_saved(self: Arc<Self>) {
+        loop {
+            self.descriptor_store.uploads.notified().await;
+            let byte_count = self.descriptor_store.save_descriptors();
+            sleep(Duration::from_secs_f64(byte_count as f64 / MAX_SAVE_RATE)).await;
+        }
+    }
+
     /// The streams end with `circuit`. No client resumes one, and a flood could otherwise leave
     /// thousands of them detached, each with its share of the relay's admission.
     pub(super) async fn serve_store_circuit(self: &Arc<Self>, circuit: Circuit) {
@@ -186,6 +243,10 @@ mod tests {
         ServiceDescriptor::seal(key, Day(1), revision, &contents, None).unwrap()
     }
 
+    fn open_store(directory: &tempfile::TempDir) -> DescriptorStore {
+        DescriptorStore::new(Arc::new(DataDirectory::open(directory.path()).unwrap()))
+    }
+
     async fn exchange_bytes(store: &DescriptorStore, key: BlindedKey, upload: &[u8]) -> Vec<u8> {
         let (mut client, server) = tokio::io::duplex(2 * DESCRIPTOR_SIZE);
         client.write_all(upload).await.unwrap();
@@ -198,7 +259,8 @@ mod tests {
 
     #[tokio::test]
     async fn answers_with_the_highest_valid_revision() {
-        let (store, key) = (DescriptorStore::default(), ServiceKey::generate());
+        let (directory, key) = (tempfile::tempdir().unwrap(), ServiceKey::generate());
+        let store = open_store(&directory);
         let blinded_key = key.get_name().blind(Day(1));
         assert!(exchange_bytes(&store, blinded_key, &[]).await.is_empty());
         let [first, second, rival, third] =
@@ -220,12 +282,66 @@ mod tests {
         assert_eq!(answer, third.as_bytes());
     }
 
+    #[tokio::test]
+    async fn a_restart_keeps_valid_descriptors_and_their_expiry() {
+        let directory = tempfile::tempdir().unwrap();
+        let [valid, expired, damaged] = [(); 3].map(|()| {
+            let key = ServiceKey::generate();
+            (key.get_name().blind(Day(1)), create_descriptor(&key, 1))
+        });
+        let (store, now) = (open_store(&directory), Instant::now());
+        for ((key, descriptor), hours) in [valid.clone(), expired.clone(), damaged.clone()]
+            .into_iter()
+            .zip([1, 0, 1])
+        {
+            let expires_at = now + Duration::from_hours(hours);
+            (store.load_tables().await.lock()).append_descriptor(
+                key,
+                StoredDescriptor {
+                    descriptor,
+                    expires_at,
+                },
+            );
+        }
+        store.save_descriptors();
+        drop(store);
+        let path = directory.path().join(file::FILE_NAME);
+        let mut content = std::fs::read(&path).unwrap();
+        *content.last_mut().unwrap() ^= 1;
+        std::fs::write(&path, &content).unwrap();
+
+        // A run without a request must not replace the file with an empty one.
+        open_store(&directory).save_descriptors();
+        let store = open_store(&directory);
+        assert_eq!(
+            exchange_bytes(&store, valid.0, &[]).await,
+            valid.1.as_bytes()
+        );
+        for (key, _) in [expired, damaged] {
+            assert!(exchange_bytes(&store, key, &[]).await.is_empty());
+        }
+        let later = now + Duration::from_mins(61);
+        assert_eq!(
+            store
+                .load_tables()
+                .await
+                .lock()
+                .find_descriptor(&valid.0, later),
+            None
+        );
+        drop(store);
+
+        std::fs::write(&path, &content[..100]).unwrap();
+        assert!(
+            exchange_bytes(&open_store(&directory), valid.0, &[])
+                .await
+                .is_empty()
+        );
+    }
+
     #[test]
     fn only_an_accepted_upload_extends_the_lifetime() {
-        let (mut tables, key) = (
-            DescriptorStore::default().0.into_inner(),
-            BlindedKey([1; 32]),
-        );
+        let (mut tables, key) = (Tables::default(), BlindedKey([1; 32]));
         let service_key = ServiceKey::generate();
         let [old, new] = [1, 2].map(|revision| create_descriptor(&service_key, revision));
         let start = Instant::now();
@@ -241,7 +357,7 @@ mod tests {
 
     #[test]
     fn a_flood_evicts_no_earlier_service_and_excludes_no_later_one() {
-        let (mut tables, now) = (DescriptorStore::default().0.into_inner(), Instant::now());
+        let (mut tables, now) = (Tables::default(), Instant::now());
         let service_key = ServiceKey::generate();
         let [first, second] = [1, 2].map(|revision| create_descriptor(&service_key, revision));
         let [earlier, later, popular] = [1, 2, 3].map(|byte| BlindedKey([byte; 32]));

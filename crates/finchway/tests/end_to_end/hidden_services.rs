@@ -405,6 +405,29 @@ fn restarted_service_keeps_its_vanguards_and_gateways_and_replaces_its_descripto
     assert_eq!(read_choices(), choices);
 }
 
+/// The stores of this network are its guards. The gateways keep running, so the service has no reason to upload again.
+#[test]
+fn service_is_found_after_all_of_its_stores_have_restarted() {
+    let ((testnet, host, visitor), key) = (start_network(), ServiceKey::generate());
+    let _service = host.publish(&key, start_echo_server(), None);
+    let guards = testnet
+        .manifest
+        .relays
+        .iter()
+        .filter(|relay| relay.name.contains("guard"));
+    let _relays = Vec::from_iter(guards.map(|relay| {
+        let path = relay.config.with_file_name("data/service-descriptors.bin");
+        wait_until("the store has saved the descriptor", || path.exists());
+        kill_node(relay);
+        start_under(&[], "relay", relay)
+    }));
+    wait_until("the visitor reaches the service", || {
+        let result = visitor.connect(key.get_name());
+        assert_ne!(result.as_ref().err(), Some(&StreamError::ServiceNotFound));
+        result.is_ok()
+    });
+}
+
 #[test]
 fn many_joins_stay_within_the_limit_and_disturb_no_stream_or_other_service() {
     const MAX_CIRCUIT_COUNT: usize = 2 * 64;
