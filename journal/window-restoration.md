@@ -127,10 +127,47 @@ But without overflows, `rcv_ssthresh` was at least twice such a window in 6 of 7
 These counts are too small to prove a rate. The kernel test `a_window_is_doubled_after_a_full_segment` shows the mechanism.
 With both changes, `staggered-wake` without the privilege has a longest gap of 0.72 to 0.77 s and an added p99 of 12 to 22 ms (six seeds on each of 6.12 and 7.3).
 
-## Open
+## Two first flights
 
-- **A download that ends in a full segment** still leaves a window of 9 to 14 kB if `rcv_ssthresh` is below twice that. The narrow window above had 13,184 bytes, and a threshold of 24,629.
-  `a_window_that_cannot_double_is_restored_after_a_full_segment` is the expected failure. Linux before 6.2 does not report the window, so no turn doubles it there.
-- `SO_RCVBUF` and each read lock the buffer for microseconds. An overflow just then still lowers the threshold. We have not seen that happen.
+That left a window of 9 to 14 kB wherever `rcv_ssthresh` was below twice its size, and on every kernel that does not report the window. Each repair so far had guessed when a message ends, so each left a case.
+We searched the kernel again for an unprivileged ACK.
 
-Untried: keeping `rcv_ssthresh` at two first flights, so that a read can double any narrow window. That lets each request bring 58 kB instead of 36.
+| Option | Verdict |
+|---|---|
+| `SO_RESERVE_MEM`, then a lower and a higher clamp, which raises `rcv_ssthresh` | Not built. It needs a memory cgroup that accounts sockets; our development host returns `EOPNOTSUPP` |
+| A challenge from an `IPV6_FREEBIND` socket | On paper: IPv6 only |
+| Raise `rcv_ssthresh` in a later turn | On paper: streams that end before that turn keep the bug, and both mechanisms stay |
+| **Keep `rcv_ssthresh` at two first flights from the handshake on** | Chosen. Any window below a first flight can then be doubled, wherever the message has ended |
+
+It deletes the three rules that guessed: the widening before a pending ACK, its wait of 10 ms, and the turn that doubled the reported window.
+
+| Step | `staggered-wake` without the privilege: added p99; longest gap | Unit model |
+|---|--:|---|
+| Before (Linux 7.3, two seeds) | 15, 19 ms; 0.75 s | |
+| A buffer of 60 kB throughout | 36, 43 ms; **1.05, 1.10 s** | Requests waited longer on a slow line, until their lease was 36 kB again |
+| It shrinks to 36 kB at an answer's first segment (one seed on 6.1, 6.12, 7.3) | 40, 19, 25 ms; 0.75 s on 6.12 | 62 ms of queue when answers of 40 kB wake together |
+| And it regrows turn by turn, through `SO_RCVLOWAT` | 40, 18, 18 ms; 0.78 s or less | All tests pass with their earlier limits |
+
+- **The second row fails P4** because merged segments have almost no overhead: a buffer of 60 kB takes 56 kB without a read, and 18 streams then need over a second.
+- **A smaller buffer need not lose the threshold.** `SO_RCVBUF` lowers it, but a rising `TCP_WINDOW_CLAMP` sets it back to the window of the latest ACK, which at the first segment is still 30 kB.
+  Shrinking before the request would be simpler, but Linux lowers the threshold again when it measures its overhead on the first full segment, and the exit would have to undo that within 40 ms.
+- In the third row the first turn jumped back to 60 kB. An answer of 40 kB used a sixth of that lease, and the budget made up for the unused part by overshooting.
+
+| Replies of 14,000 bytes that were cut, pushed 5 s after 30 simultaneous downloads of 20 to 140 kB, at 30 and 60 Mbit/s | Cut |
+|---|--:|
+| Before | 4 of 1,920 |
+| A buffer of 60 kB throughout | 0 of 1,920 |
+
+These ran in real time on a host with a load average near 100, and two thirds of the downloads ended in a full segment. Counts this small prove little, so the argument rests on the kernel test
+`every_window_below_a_first_flight_is_restored_without_the_privilege`. It replaces the expected failure, which had the same ending with a threshold of 18 kB.
+A first version of the script closed 5 s after its last write, before slow downloads had left the server, and so cut 56 and 70 of 480 with either build.
+
+The price is 24 kB more of retained bytes for each narrowed stream, and a turn of over 18 kB opens 30.
+
+## Remaining risks
+
+We have seen none of these.
+
+- `SO_RCVBUF` and each read lock the buffer for microseconds. An overflow just then lowers the threshold, as do the kernel's memory pressure and a network card whose segments take over twice their size.
+  The next turn sees that and opens 43 kB, so that arrivals raise it again. Only a download that ends before that turn is exposed.
+- A connection that was opened while the privilege was available starts with the lower threshold, and recovers in the same way.

@@ -5,7 +5,7 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use finchway_scheduler::TokenBucket;
-use finchway_transport::{DataPath, PACKET_HEADER_BYTES, Uplink};
+use finchway_transport::{DataPath, InitialWindow, PACKET_HEADER_BYTES, Uplink};
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep_until},
@@ -45,6 +45,10 @@ impl Default for DestinationPacer {
 }
 
 impl DestinationPacer {
+    pub fn select_initial_window(&self) -> InitialWindow {
+        (self.data_path.as_ref()).map_or(InitialWindow::TwoFlights, DataPath::select_initial_window)
+    }
+
     pub fn new(data_path: DataPath) -> Self {
         Self {
             data_path: Some(data_path),

@@ -251,10 +251,7 @@ impl EndpointState {
             if bandwidth_rate.is_none() || forward.ip().to_canonical().is_loopback() {
                 (Pacing::Unpaced, Default::default())
             } else {
-                (
-                    Pacing::Paced,
-                    finchway_transport::InitialWindow::FirstFlight,
-                )
+                (Pacing::Paced, self.pacer.select_initial_window())
             };
         let pacer = self.pacer.clone();
         let connect = async move {

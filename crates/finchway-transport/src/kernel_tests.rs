@@ -56,7 +56,7 @@ fn fill_socket(egress: &mut Egress, socket: &LinuxSocket) -> usize {
 
 #[tokio::test]
 async fn stopped_reader_neither_floods_nor_freezes_the_socket() {
-    let (socket, mut receiver) = connect_pair(InitialWindow::FirstFlight).await;
+    let (socket, mut receiver) = connect_pair(InitialWindow::TwoFlights).await;
     let (socket, now) = (Arc::new(socket), Instant::now());
     let mut egress = Egress::new(
         Arc::new(Uplink::new(SchedulerKind::Paced, None, now)),
@@ -88,7 +88,7 @@ async fn a_local_server_has_the_first_flight_of_plain_tcp() {
 
 /// Returns a socket whose server always has data, once the handshake's window is full.
 async fn connect_backlogged_socket() -> (LinuxSocket, ReceiveBuffer) {
-    let (socket, mut server) = connect_pair(InitialWindow::FirstFlight).await;
+    let (socket, mut server) = connect_pair(InitialWindow::TwoFlights).await;
     thread::spawn(move || server.write_all(&vec![0; 8 << 20]));
     let mut buffer = ReceiveBuffer::default();
     buffer.take_control(&socket).unwrap();
@@ -114,7 +114,7 @@ fn open_window(socket: &LinuxSocket, buffer: &mut ReceiveBuffer, byte_count: usi
 
 #[tokio::test]
 async fn a_paced_server_has_a_first_flight_and_a_window_scale() {
-    let (socket, mut server) = connect_pair(InitialWindow::FirstFlight).await;
+    let (socket, mut server) = connect_pair(InitialWindow::TwoFlights).await;
     let mut buffer = ReceiveBuffer::default();
     buffer.take_control(&socket).unwrap();
     let sample = read_tcp_info(&server).unwrap();
@@ -142,7 +142,7 @@ async fn a_read_opens_the_window_by_about_the_requested_bytes() {
 /// Since Linux 7.1, a buffer that has shrunk could not announce that window again.
 #[tokio::test]
 async fn a_window_that_was_narrowed_without_the_privilege_is_restored_and_no_byte_is_repeated() {
-    let (socket, mut server) = connect_pair(InitialWindow::FirstFlight).await;
+    let (socket, mut server) = connect_pair(InitialWindow::TwoFlights).await;
     let mut buffer = ReceiveBuffer::default();
     buffer.take_control(&socket).unwrap();
     let expected = Vec::from_iter((0..200_000).map(|index| (index % 251) as u8));
@@ -183,7 +183,7 @@ fn send_segment(socket: &LinuxSocket, server: &mut TcpStream) {
 /// Without the privilege, nothing raises that limit while the server is silent.
 #[tokio::test]
 async fn an_overflow_keeps_the_limit_of_the_window_above_a_first_flight() {
-    let (socket, mut server) = connect_pair(InitialWindow::FirstFlight).await;
+    let (socket, mut server) = connect_pair(InitialWindow::TwoFlights).await;
     let mut buffer = ReceiveBuffer::default();
     buffer.take_control(&socket).unwrap();
     buffer.widen_window(&socket, 500_000).unwrap();
@@ -204,50 +204,45 @@ async fn an_overflow_keeps_the_limit_of_the_window_above_a_first_flight() {
     }
 }
 
-/// Ends a download in a full segment, whose ACK advertises just less than a first flight, and checks that
-/// a turn restores the window. `rcv_ssthresh` is then at most `max_threshold_bytes`.
-async fn assert_restoration_after_full_segment(max_threshold_bytes: usize) {
-    let (socket, mut server) = connect_pair(InitialWindow::FirstFlight).await;
-    let mut buffer = ReceiveBuffer::default();
-    buffer.take_control(&socket).unwrap();
-    buffer.widen_window(&socket, 100_000).unwrap();
-    while read_tcp_info(&server).unwrap().peer_window_bytes >= 14_480 {
+/// A download can end at any byte of a window, and its last ACK can leave before the exit has seen that.
+#[tokio::test]
+async fn every_window_below_a_first_flight_is_restored_without_the_privilege() {
+    let check_window = async |prior_turn_count: usize, max_window_bytes| {
+        let (socket, mut server) = connect_pair(InitialWindow::TwoFlights).await;
+        let mut buffer = ReceiveBuffer::default();
+        buffer.take_control(&socket).unwrap();
         send_segment(&socket, &mut server);
+        buffer.count_arrivals(&socket);
+        buffer.limit_answer(&socket).unwrap();
+        // The buffer grows, shrinks, and retains bytes before the download ends.
+        let turn_sizes = [1448, 1448, 40_000, 1448, 18_000];
+        for &turn_bytes in turn_sizes[..prior_turn_count].iter().chain(&[1448]) {
+            while read_tcp_info(&server).unwrap().peer_window_bytes >= max_window_bytes {
+                send_segment(&socket, &mut server);
+            }
+            buffer.count_arrivals(&socket);
+            buffer.prepare_opening(&socket, turn_bytes, false).unwrap();
+            let mut output = vec![0; buffer.compute_read_length(usize::MAX)];
+            if !output.is_empty() {
+                buffer.read_bytes(&socket, &mut output, false).unwrap();
+            }
+        }
+        buffer.restore_window(&socket, false).unwrap();
+        wait_until(|| read_tcp_info(&server).unwrap().peer_window_bytes >= 14_480);
+    };
+    for prior_turn_count in [0, 2, 5] {
+        for max_window_bytes in [14_480, 11_000] {
+            println!("{prior_turn_count} prior turns, and a window below {max_window_bytes}");
+            check_window(prior_turn_count, max_window_bytes).await;
+        }
     }
-    let clamp = SocketOption::WindowClamp(max_threshold_bytes);
-    socket.set_option(clamp).unwrap();
-    buffer.take_control(&socket).unwrap();
-    buffer.count_arrivals(&socket);
-    buffer.prepare_opening(&socket, 1448, false).unwrap();
-    let mut output = vec![0; buffer.compute_read_length(usize::MAX)];
-    buffer.read_bytes(&socket, &mut output, false).unwrap();
-    buffer.restore_window(&socket, false).unwrap();
-    // Loopback delivers a window update within microseconds.
-    thread::sleep(Duration::from_millis(300));
-    let window_bytes = read_tcp_info(&server).unwrap().peer_window_bytes;
-    assert!(
-        window_bytes >= 14_480,
-        "the window stays below a first flight, at {window_bytes} bytes"
-    );
-}
-
-#[tokio::test]
-async fn a_window_is_doubled_after_a_full_segment() {
-    assert_restoration_after_full_segment(64_000).await;
-}
-
-/// Known issue. Since Linux 7.1, a buffer that has shrunk to a first window has this `rcv_ssthresh`.
-#[tokio::test]
-#[should_panic(expected = "the window stays below a first flight")]
-async fn a_window_that_cannot_double_is_restored_after_a_full_segment() {
-    assert_restoration_after_full_segment(18_000).await;
 }
 
 /// The kernel would drop the next segment, and its server would wait for a retransmission timeout.
 #[tokio::test]
 async fn a_buffer_shrinks_neither_below_its_window_nor_below_its_content_while_segments_arrive() {
     for byte_count in [5000, 25_000] {
-        let (socket, mut server) = connect_pair(InitialWindow::FirstFlight).await;
+        let (socket, mut server) = connect_pair(InitialWindow::TwoFlights).await;
         let mut buffer = ReceiveBuffer::default();
         buffer.take_control(&socket).unwrap();
         buffer.widen_window(&socket, 20_000).unwrap();

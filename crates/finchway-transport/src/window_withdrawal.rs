@@ -150,7 +150,7 @@ impl WindowWithdrawer {
         self.state.is_available.load(Ordering::Relaxed)
     }
 
-    fn can_withdraw_windows(&self) -> bool {
+    pub fn can_withdraw_windows(&self) -> bool {
         self.is_available() && !self.state.has_dropped_challenge()
     }
 }

@@ -214,9 +214,8 @@ impl ServerFlow {
         self.active_at = Some(now);
         // Without an ACK, a server that has filled its window sends a loss probe, and Nagle's algorithm
         // holds back the rest of a message.
-        self.needs_ack |= buffer.is_full()
-            || (self.has_short_segment
-                && (backlog_bytes < STARVED_BYTES || buffer.needs_ack_to_widen()));
+        self.needs_ack |=
+            buffer.is_full() || (self.has_short_segment && backlog_bytes < STARVED_BYTES);
     }
 
     /// Returns whether the circuit has taken enough for the window to open by `step_bytes`, or needs data.

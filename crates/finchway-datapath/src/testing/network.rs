@@ -312,7 +312,7 @@ impl Network {
         let ([socket, destination], port) = (self.create_socket_pair(), usize::from(target.port));
         let (pacing, window) = match node {
             ENDPOINT => (Pacing::Unpaced, InitialWindow::KernelDefault),
-            _ => (Pacing::Paced, InitialWindow::FirstFlight),
+            _ => (Pacing::Paced, InitialWindow::TwoFlights),
         };
         window.prepare_socket(&*socket).unwrap();
         match self.transfer_sizes.get(port) {

@@ -177,6 +177,16 @@ impl DataPath {
         Some(self.0.inboxes.window_withdrawer.get()?.get_status())
     }
 
+    /// Returns the handshake's window for a destination behind the downlink.
+    pub fn select_initial_window(&self) -> crate::InitialWindow {
+        match self.0.inboxes.window_withdrawer.get() {
+            Some(withdrawer) if withdrawer.can_withdraw_windows() => {
+                crate::InitialWindow::FirstFlight
+            }
+            _ => crate::InitialWindow::TwoFlights,
+        }
+    }
+
     /// Like [`Self::create_stream`], but the caller is the stream's application.
     pub fn create_local_stream(&self, target: Target) -> io::Result<(Stream, LocalStream)> {
         check_host_length(&target)?;

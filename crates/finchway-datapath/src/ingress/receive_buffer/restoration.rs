@@ -2,25 +2,22 @@
 //!
 //! Linux announces a larger window only on a write, with a pending ACK, or on a read that doubles it.
 //! Since Linux 7.1, a smaller buffer also lowers the largest window that it announces (`rcv_ssthresh`),
-//! until data arrives. So only a process with the privilege shrinks a buffer below a first flight. Any other
+//! until data arrives. So only a process with the privilege shrinks a buffer below two first flights. Any other
 //! *retains* bytes that it has passed on: they fill the buffer, and reading them restores the window.
 
 use std::io;
 
 use super::{
-    FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, MIN_MEMORY, MIN_WINDOW_BYTES, ReceiveBuffer,
-    WINDOW_UNIT_BYTES,
+    FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, MAX_FIRST_ANSWER_BYTES, MIN_MEMORY, MIN_WINDOW_BYTES,
+    RESTORING_WINDOW_BYTES, ReceiveBuffer, WINDOW_UNIT_BYTES,
 };
 use crate::socket::{SocketIo, SocketOption};
-
-/// A read that restores a first window is certain to double this one, although it is only an estimate.
-const MAX_DOUBLED_BYTES: usize = FIRST_WINDOW_BYTES * 2 / 5;
 
 /// From this estimate on, the open window is certain to admit a first flight.
 const MIN_SUFFICIENT_BYTES: usize = FIRST_FLIGHT_BYTES * 11 / 10;
 
-/// One peek must return the retained and the unread bytes. A fuller buffer opens a first window.
-const MAX_RETAINED_BYTES: usize = 96 * 1024;
+/// One peek must return the retained and the unread bytes. A fuller buffer is emptied.
+const MAX_RETAINED_BYTES: usize = 124 * 1024;
 
 /// Whether the server may have less than a first flight of window, and only the privilege can change that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,7 +52,8 @@ impl ReceiveBuffer {
             self.shrinkage = Shrinkage::Absent;
         }
         if self.retained_bytes > 0 && self.unread_bytes == 0 {
-            self.resize_for_read(socket, FIRST_WINDOW_BYTES.max(self.get_open_bytes()), false)?;
+            let window_bytes = RESTORING_WINDOW_BYTES.max(self.get_open_bytes());
+            self.resize_for_read(socket, window_bytes, false)?;
             self.discard_retained_bytes(socket, self.retained_bytes)?;
         }
         if self.shrinkage == Shrinkage::Possible {
@@ -75,12 +73,31 @@ impl ReceiveBuffer {
         Ok(())
     }
 
-    /// Returns whether the open window may be below a first flight, but is too large for a read to double
-    /// it. If the server's message has ended, only its pending ACK can announce more without the privilege.
-    pub fn needs_ack_to_widen(&self) -> bool {
-        self.unread_bytes > 0
-            && self.shrinkage == Shrinkage::Absent
-            && (MAX_DOUBLED_BYTES..MIN_SUFFICIENT_BYTES).contains(&self.get_open_bytes())
+    /// Call when an answer has begun. Keeps its ACKs from releasing more than with the privilege.
+    ///
+    /// The smaller size lowers `rcv_ssthresh`, but a rising clamp sets that back to the window of the
+    /// latest ACK. So this acts only while that window is large, or on a kernel that reports none.
+    pub fn limit_answer(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
+        let is_oversized = self.is_unlocked
+            && self.retained_bytes == 0
+            && (1..FIRST_FLIGHT_BYTES).contains(&self.unread_bytes)
+            && self.total_memory > MAX_FIRST_ANSWER_BYTES
+            && self.get_leased_memory() == 0;
+        if is_oversized && !(1..2 * FIRST_FLIGHT_BYTES).contains(&socket.read_receive_window().0) {
+            if !self.is_ratio_known {
+                self.is_ratio_known = self.raise_capacity(socket, self.total_memory)?;
+            }
+            self.set_size(socket, MAX_FIRST_ANSWER_BYTES)?;
+        }
+        Ok(())
+    }
+
+    /// Call before a read that may empty the buffer, which is the last chance to announce a window.
+    pub(super) fn prepare_last_read(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
+        if self.is_unlocked && self.get_capacity_bytes() < 2 * FIRST_FLIGHT_BYTES {
+            self.raise_capacity(socket, RESTORING_WINDOW_BYTES)?;
+        }
+        Ok(())
     }
 
     /// Call after an arrival, whose ACK may be the last.
@@ -110,22 +127,35 @@ impl ReceiveBuffer {
             // Even a large window can overflow its buffer, which lowers `rcv_ssthresh`.
             self.shrinkage = Shrinkage::Possible;
             self.resize_for_read(socket, window_bytes, is_arriving)?;
-        } else if window_bytes <= MAX_DOUBLED_BYTES && self.can_retain_unread_bytes(socket) {
+        } else if socket.read_receive_window().1 < 2 * FIRST_FLIGHT_BYTES {
+            // `rcv_ssthresh` rises with each arrival, but only while it is below the free space.
+            self.resize_for_read(
+                socket,
+                window_bytes.max(3 * FIRST_FLIGHT_BYTES),
+                is_arriving,
+            )?;
+        } else if window_bytes < FIRST_WINDOW_BYTES && self.can_retain_unread_bytes() {
             self.retaining_window_bytes = Some(window_bytes);
-            return Ok(self.to_memory(window_bytes));
+            let min_memory = self
+                .to_memory(RESTORING_WINDOW_BYTES)
+                .min(self.total_memory);
+            return Ok(
+                (self.to_memory(window_bytes)).max(min_memory.saturating_sub(self.used_memory))
+            );
         } else {
-            let window_bytes = window_bytes.max(compute_min_opening(socket));
-            self.resize_for_read(socket, window_bytes, is_arriving)?;
+            self.resize_for_read(
+                socket,
+                window_bytes.max(RESTORING_WINDOW_BYTES),
+                is_arriving,
+            )?;
         }
         Ok(self.total_memory)
     }
 
-    /// An overflow of the locked buffer lowers `rcv_ssthresh`, which grows again only while the buffer has room.
-    fn can_retain_unread_bytes(&self, socket: &dyn SocketIo) -> bool {
+    fn can_retain_unread_bytes(&self) -> bool {
         self.unread_bytes > 0
             && self.retained_bytes + self.unread_bytes <= MAX_RETAINED_BYTES
-            && self.to_window_bytes(self.compute_min_free_memory()) <= MAX_DOUBLED_BYTES
-            && socket.read_receive_window().1 >= MIN_SUFFICIENT_BYTES
+            && self.to_window_bytes(self.compute_min_free_memory()) < FIRST_FLIGHT_BYTES
     }
 
     /// Retains the unread bytes, which must all have been passed on, and announces `window_bytes`.
@@ -141,7 +171,7 @@ impl ReceiveBuffer {
             // No segment can arrive, so no ACK announces the size at which the ratio is measured.
             self.is_ratio_known = self.raise_capacity(socket, self.total_memory)?;
         }
-        let min_memory = self.to_memory(FIRST_WINDOW_BYTES);
+        let min_memory = self.to_memory(RESTORING_WINDOW_BYTES);
         // A segment that arrives during these calls can overflow the locked buffer, so they must be rare.
         if self.retained_bytes > min_memory + (1 + usize::from(!is_closed)) * FIRST_FLIGHT_BYTES {
             // The rest fills this size, so the read announces nothing.
@@ -153,7 +183,13 @@ impl ReceiveBuffer {
         let free_memory = (self.to_memory(window_bytes.max(MIN_WINDOW_BYTES)))
             .max(self.compute_min_free_memory())
             .max(MIN_MEMORY / 2);
-        self.set_size(socket, min_memory.max(self.used_memory + free_memory))?;
+        let memory = self.used_memory + free_memory;
+        // A buffer that `limit_answer` has left below `min_memory` must grow without `SO_RCVBUF`.
+        if !(self.total_memory + 1..min_memory).contains(&memory)
+            || !self.raise_capacity(socket, self.to_window_bytes(memory))?
+        {
+            self.set_size(socket, min_memory.max(memory))?;
+        }
         self.read_without_autotuning(socket, &mut [0], true)
             .map(drop)
     }
@@ -180,15 +216,4 @@ impl ReceiveBuffer {
         socket.set_option(SocketOption::ReceiveBufferSize(memory.div_ceil(2)))?;
         self.take_control(socket)
     }
-}
-
-/// Returns the least window for a read that empties the buffer. That read is the last chance to announce
-/// one, so it doubles an advertised window below a first flight, if `rcv_ssthresh` allows that.
-fn compute_min_opening(socket: &dyn SocketIo) -> usize {
-    let (advertised_bytes, threshold_bytes) = socket.read_receive_window();
-    if advertised_bytes >= FIRST_FLIGHT_BYTES || threshold_bytes < 2 * advertised_bytes {
-        return FIRST_WINDOW_BYTES;
-    }
-    // The size of the buffer and the window are each rounded.
-    FIRST_WINDOW_BYTES.max(2 * (advertised_bytes + 2 * WINDOW_UNIT_BYTES))
 }

@@ -112,7 +112,7 @@ impl ServerWindows {
         let is_overdue = self.budget.compute_ready_time(Lessee::Request, now) > now;
         let rate = f64::from(!is_overdue) * self.budget.get_rate();
         let window_bytes =
-            (buffer.get_max_open_bytes()).clamp(MAX_FIRST_ANSWER_BYTES, DEFAULT_WINDOW_BYTES);
+            (MAX_FIRST_ANSWER_BYTES + buffer.get_leased_memory()).min(DEFAULT_WINDOW_BYTES);
         let has_downloads = self.requests.lock().has_downloads(now);
         let share_bytes = self.requests.lock().compute_window_share(rate, now);
         let narrowed_bytes = match share_bytes {

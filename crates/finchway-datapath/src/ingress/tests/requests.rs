@@ -4,7 +4,7 @@ use super::server_model::{ENDLESS, Exit, RATE};
 use crate::{
     ingress::{
         SEGMENT_PAYLOAD_BYTES,
-        receive_buffer::{FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES},
+        receive_buffer::{FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, RESTORING_WINDOW_BYTES},
         to_wire_bytes,
     },
     table::StreamKey,
@@ -269,14 +269,15 @@ fn a_near_server_finds_the_buffer_of_plain_tcp_for_each_answer() {
 
 #[test]
 fn near_servers_in_a_surge_get_only_the_first_window() {
-    let mut exit = Exit::new();
-    let keys = [(); 30].map(|()| exit.send_request(0, ENDLESS));
-    let max_queue = exit.run_for(300);
-    assert!(max_queue < 25.0, "{max_queue}");
-    assert_eq!(
-        exit.streams[keys[20]].request_window_bytes,
-        FIRST_WINDOW_BYTES
-    );
+    for (has_privilege, expected_bytes) in
+        [(true, FIRST_WINDOW_BYTES), (false, RESTORING_WINDOW_BYTES)]
+    {
+        let mut exit = Exit::with_privilege(has_privilege);
+        let keys = [(); 30].map(|()| exit.send_request(0, ENDLESS));
+        let max_queue = exit.run_for(300);
+        assert!(max_queue < 25.0, "{max_queue}");
+        assert_eq!(exit.streams[keys[20]].request_window_bytes, expected_bytes);
+    }
 }
 
 /// A server that closes with unread input loses what a withdrawn window does not admit.

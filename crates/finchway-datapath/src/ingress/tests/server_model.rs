@@ -164,7 +164,11 @@ impl Exit {
             ..TcpSample::default()
         };
         let (wire, [socket, server]) = Wire::create_pair(0, WireSettings::default());
-        InitialWindow::FirstFlight.prepare_socket(&*socket).unwrap();
+        let window = match self.has_privilege {
+            true => InitialWindow::FirstFlight,
+            false => InitialWindow::TwoFlights,
+        };
+        window.prepare_socket(&*socket).unwrap();
         wire.set_capacity(ENDLESS);
         wire.allow_window_withdrawal(0, self.has_privilege);
         let (mut input, key) = (

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use super::server_model::{ENDLESS, Exit, RATE};
 use crate::{
-    ingress::{SEGMENT_PAYLOAD_BYTES, receive_buffer::FIRST_FLIGHT_BYTES},
+    ingress::{
+        SEGMENT_PAYLOAD_BYTES,
+        receive_buffer::{FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, RESTORING_WINDOW_BYTES},
+    },
     memory::MemoryPressure,
 };
 
@@ -305,19 +308,23 @@ fn a_backlog_outlasts_the_backoff_of_a_server_whose_segments_were_dropped() {
 
 #[test]
 fn a_distant_window_stays_within_its_share_of_the_memory() {
-    let mut exit = Exit::new();
-    let key = exit.send_request(200, ENDLESS);
-    let [limited_bytes, unlimited_bytes] = [0, usize::MAX].map(|share_bytes| {
-        exit.streams[key].input.set_memory_share(share_bytes);
-        (0..2000).fold(0, |max_bytes, _| {
-            exit.run_for(10);
-            exit.streams[key].get_window_bytes().max(max_bytes)
-        })
-    });
-    assert!(
-        limited_bytes < 20_000 && unlimited_bytes > 200_000,
-        "{limited_bytes} {unlimited_bytes}"
-    );
+    for (has_privilege, first_bytes) in
+        [(true, FIRST_WINDOW_BYTES), (false, RESTORING_WINDOW_BYTES)]
+    {
+        let mut exit = Exit::with_privilege(has_privilege);
+        let key = exit.send_request(200, ENDLESS);
+        let [limited_bytes, unlimited_bytes] = [0, usize::MAX].map(|share_bytes| {
+            exit.streams[key].input.set_memory_share(share_bytes);
+            (0..2000).fold(0, |max_bytes, _| {
+                exit.run_for(10);
+                exit.streams[key].get_window_bytes().max(max_bytes)
+            })
+        });
+        assert!(
+            limited_bytes < first_bytes + 2000 && unlimited_bytes > 200_000,
+            "{limited_bytes} {unlimited_bytes}"
+        );
+    }
 }
 
 #[test]

@@ -144,7 +144,7 @@ impl ExitHost {
         let window = if destination.ip().is_loopback() {
             InitialWindow::KernelDefault
         } else {
-            InitialWindow::FirstFlight
+            self.pacer.select_initial_window()
         };
         let started_at = Instant::now();
         let mut connect = pin!(connect_destination(destination, source, window));
