@@ -2,6 +2,8 @@
 //!
 //! An entry is first *closed*: lookups no longer find it, but indexing still does. The engine removes
 //! closed entries between events, so a key that was valid at the start of an event stays indexable.
+//!
+//! An entry that is marked *idle* is left out of most slices, until the next mutable access to it.
 
 use std::{
     marker::PhantomData,
@@ -14,6 +16,9 @@ use crate::prefetch::prefetch_value;
 
 /// A slice consists of runs of this many adjacent entries, which the CPU prefetches.
 const BLOCK_LENGTH: usize = 32;
+
+/// An idle entry is in one of this many of its slices.
+const IDLE_PERIOD: usize = 5;
 
 const STALE_KEY: &str = "the key's entry has been removed";
 
@@ -61,7 +66,15 @@ pub(crate) struct Table<Kind, T> {
 struct Entry<T> {
     generation: u32,
     is_open: bool,
+    is_idle: bool,
     value: T,
+}
+
+impl<T> Entry<T> {
+    fn get_value_mut(&mut self) -> &mut T {
+        self.is_idle = false;
+        &mut self.value
+    }
 }
 
 impl<Kind: Copy, T> Table<Kind, T> {
@@ -83,6 +96,7 @@ impl<Kind: Copy, T> Table<Kind, T> {
         self.entries.insert(Entry {
             generation: key.generation,
             is_open: true,
+            is_idle: false,
             value,
         });
         self.next_generation = self.next_generation.wrapping_add(1);
@@ -96,7 +110,11 @@ impl<Kind: Copy, T> Table<Kind, T> {
 
     pub fn get_mut(&mut self, key: Key<Kind>) -> Option<&mut T> {
         let entry = self.entries.get_mut(key.index as usize)?;
-        (entry.generation == key.generation && entry.is_open).then_some(&mut entry.value)
+        (entry.generation == key.generation && entry.is_open).then(|| entry.get_value_mut())
+    }
+
+    pub fn mark_idle(&mut self, key: Key<Kind>) {
+        self.entries[key.index as usize].is_idle = true;
     }
 
     pub fn prefetch_entry(&self, key: Key<Kind>) {
@@ -144,6 +162,7 @@ impl<Kind: Copy, T> Table<Kind, T> {
     }
 
     /// Returns one of `slice_count` disjoint subsets of the keys; consecutive steps cover them all.
+    /// For idle entries that takes [`IDLE_PERIOD`] times as many steps.
     pub fn collect_key_slice(&self, step: usize, slice_count: usize) -> Vec<Key<Kind>> {
         let (slice, capacity) = (step % slice_count, self.entries.capacity());
         let later_indexes = (slice + slice_count..capacity.div_ceil(BLOCK_LENGTH))
@@ -155,7 +174,9 @@ impl<Kind: Copy, T> Table<Kind, T> {
             .chain(later_indexes)
             .filter_map(|index| {
                 let entry = self.entries.get(index)?;
-                entry.is_open.then(|| Key::new(index, entry.generation))
+                let is_skipped =
+                    entry.is_idle && !(index + step / slice_count).is_multiple_of(IDLE_PERIOD);
+                (entry.is_open && !is_skipped).then(|| Key::new(index, entry.generation))
             })
             .collect()
     }
@@ -175,13 +196,26 @@ impl<Kind, T> IndexMut<Key<Kind>> for Table<Kind, T> {
     fn index_mut(&mut self, key: Key<Kind>) -> &mut T {
         let entry = &mut self.entries[key.index as usize];
         assert!(entry.generation == key.generation, "{STALE_KEY}");
-        &mut entry.value
+        entry.get_value_mut()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_idle_entry_is_in_fewer_slices_until_it_is_accessed_mutably() {
+        let mut table = Table::<StreamKind, u8>::new();
+        let keys = [0; 3].map(|value| table.insert(value));
+        keys.into_iter().for_each(|key| table.mark_idle(key));
+        table[keys[0]] = 1;
+        *table.get_mut(keys[1]).unwrap() = table[keys[2]];
+        let slices = (0..10 * IDLE_PERIOD).flat_map(|step| table.collect_key_slice(step, 10));
+        let slices = Vec::from_iter(slices);
+        let counts = keys.map(|key| slices.iter().filter(|&&other| other == key).count());
+        assert_eq!(counts, [IDLE_PERIOD, IDLE_PERIOD, 1]);
+    }
 
     #[test]
     fn slices_cover_all_keys_and_divide_even_a_small_table_evenly() {

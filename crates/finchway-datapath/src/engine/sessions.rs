@@ -51,6 +51,8 @@ pub(super) struct Sessions {
     draining_streams: BTreeSet<StreamKey>,
     /// The channel whose cells are being written. Its monitor is updated once, after the last of them.
     served_channel: Option<ChannelKey>,
+    /// Its streams that are updated then.
+    served_streams: Vec<StreamKey>,
     probe_timers: BinaryHeap<Reverse<(Instant, ChannelKey)>>,
     read_buffer: Box<[u8]>,
 }
@@ -64,6 +66,7 @@ impl Sessions {
             updated_streams: Vec::new(),
             draining_streams: BTreeSet::new(),
             served_channel: None,
+            served_streams: Vec::new(),
             probe_timers: BinaryHeap::new(),
             read_buffer: vec![0; IO_BUFFER_SIZE].into(),
         }

@@ -29,6 +29,15 @@ const MAX_DEBT: f64 = 0.05;
 /// The seconds of the downlink that a turn opens at least. Each turn costs the uplink one or two ACKs.
 const STEP_DURATION: f64 = 0.001;
 
+/// Among many transfers, a step is only each one's input in these seconds, down to a first window.
+/// Its bytes wait for the circuit, so larger steps would fill `max_queue_memory`.
+const ROUND_DURATION: f64 = 0.25;
+
+/// A turn costs about the same CPU time whatever its size. So it opens these seconds of the downlink, up to
+/// a first window, as long as every transfer then gets a turn within [`MAX_ROUND_DURATION`].
+const MIN_TURN_DURATION: f64 = 0.0003;
+const MAX_ROUND_DURATION: f64 = 0.35;
+
 /// The most that a turn opens, with and without load. The server sends all of it at once.
 const LOADED_BURST_DURATION: f64 = 0.005;
 const IDLE_BURST_DURATION: f64 = 0.02;
@@ -85,6 +94,9 @@ pub(super) struct WindowBudget {
     is_loaded: bool,
     is_measured: bool,
     has_waiting_turns: bool,
+    /// The node's input from links, and the mean number of its servers that send bulk.
+    link_rate: f64,
+    transfer_count: f64,
 }
 
 impl SharedBucket {
@@ -130,6 +142,8 @@ impl WindowBudget {
             is_loaded: false,
             is_measured: false,
             has_waiting_turns: false,
+            link_rate: 0.0,
+            transfer_count: 0.0,
         }
     }
 
@@ -154,9 +168,31 @@ impl WindowBudget {
         shared.update_rate(now);
     }
 
+    pub fn set_demand(&mut self, link_rate: f64, transfer_count: f64) {
+        (self.link_rate, self.transfer_count) = (link_rate, transfer_count);
+    }
+
+    /// Returns the part of the rate that links leave.
+    pub fn get_server_rate(&self) -> f64 {
+        (self.rate - self.link_rate).max(Lessee::Request.get_min_fraction() * self.rate)
+    }
+
+    /// Returns the least share of a round that a turn gets, however many turns or requests wait.
+    pub fn compute_min_quantum(&self) -> usize {
+        ((self.rate * MIN_TURN_DURATION) as usize)
+            .min(FIRST_WINDOW_BYTES)
+            .min(self.compute_share(MAX_ROUND_DURATION))
+    }
+
+    /// Returns one transfer's bytes in `duration` seconds of the servers' rate.
+    fn compute_share(&self, duration: f64) -> usize {
+        (self.get_server_rate() * duration / self.transfer_count.max(1.0)) as usize
+    }
+
     /// Returns what a turn waits for, which is also the least window of a transfer.
     pub fn get_step_bytes(&self) -> usize {
         ((self.rate * STEP_DURATION) as usize)
+            .min(self.compute_share(ROUND_DURATION).max(FIRST_WINDOW_BYTES))
             .max(self.get_burst_bytes().min(3 * SEGMENT_PAYLOAD_BYTES))
             .min(DEFAULT_WINDOW_BYTES)
     }
@@ -229,7 +265,8 @@ impl WindowBudget {
             byte_count if self.is_loaded => {
                 let [quick, slow] = &mut self.shared.lock().unused_leases;
                 quick.record_amount(byte_count as f64, now);
-                slow.record_amount(byte_count.min(FIRST_WINDOW_BYTES) as f64, now);
+                let max_bytes = FIRST_WINDOW_BYTES.max((self.rate * STEP_DURATION) as usize);
+                slow.record_amount(byte_count.min(max_bytes) as f64, now);
             }
             byte_count => {
                 (self.shared.lock().bucket).charge_tokens(-to_wire_bytes(byte_count), now)
@@ -269,6 +306,23 @@ mod tests {
         }
         let total_rate = to_wire_bytes(lease.byte_count) / 20.0 + link_rate;
         assert!((total_rate / rate - 1.0).abs() < 0.05, "{total_rate}");
+    }
+
+    #[test]
+    fn steps_and_least_turns_follow_each_transfers_share_of_what_links_leave() {
+        let now = Instant::now();
+        let mut budget = WindowBudget::new(Arc::new(Mutex::new(SharedBucket::new(125e6, now))));
+        budget.set_rate(125e6, true, true, now);
+        for (link_rate, transfer_count, expected_bytes) in [
+            (0.0, 10.0, [DEFAULT_WINDOW_BYTES, FIRST_WINDOW_BYTES]),
+            (0.0, 1000.0, [31_250, FIRST_WINDOW_BYTES]),
+            (85e6, 500.0, [20_000, FIRST_WINDOW_BYTES]),
+            (0.0, 10_000.0, [FIRST_WINDOW_BYTES, 4375]),
+        ] {
+            budget.set_demand(link_rate, transfer_count);
+            let actual_bytes = [budget.get_step_bytes(), budget.compute_min_quantum()];
+            assert_eq!(actual_bytes, expected_bytes, "{transfer_count} transfers");
+        }
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Keeps a worker that is short of CPU from shrinking its servers' windows.
 //!
 //! A turn costs about the same CPU time whatever its size. A worker that took its own lateness for a
-//! queue, or divided each round among ever more waiting streams, would never catch up.
+//! queue would open smaller windows, and never catch up.
 
 use std::{
     mem,
@@ -10,17 +10,13 @@ use std::{
 
 use finchway_scheduler::DecayingMaximum;
 
-use super::{NORMAL_LATENESS, receive_buffer::FIRST_WINDOW_BYTES};
+use super::NORMAL_LATENESS;
 
 const LATENESS_TIME_CONSTANT: Duration = Duration::from_millis(500);
 
 /// A window is opened, and found used, up to one loop iteration late each. A timer is on average
 /// half an iteration late.
 const DELAY_PER_LATENESS: f64 = 4.0;
-
-/// From these seconds of lateness, a turn opens these seconds of the downlink, up to a low-rate burst.
-const MIN_LATENESS: f64 = 0.0005;
-const MIN_TURN_DURATION: f64 = 0.0003;
 
 pub(super) struct CpuShortage {
     latest_lateness: Duration,
@@ -45,13 +41,5 @@ impl CpuShortage {
     /// Returns the seconds of the servers' delay that this worker may have caused.
     pub fn compute_own_delay(&self, now: Instant) -> f64 {
         DELAY_PER_LATENESS * self.lateness.get_maximum(now)
-    }
-
-    /// Returns the least quantum of a turn on a downlink of `rate` bytes per second.
-    pub fn compute_min_quantum(&self, rate: f64, now: Instant) -> usize {
-        if self.lateness.get_maximum(now) < MIN_LATENESS {
-            return 0;
-        }
-        ((rate * MIN_TURN_DURATION) as usize).min(FIRST_WINDOW_BYTES)
     }
 }

@@ -1,6 +1,9 @@
 //! One server's stream: its state, when it needs a turn, and how far a turn opens its window.
 
-use std::time::{Duration, Instant};
+use std::{
+    io,
+    time::{Duration, Instant},
+};
 
 use finchway_scheduler::{TcpSample, priority::FlowId};
 
@@ -16,7 +19,7 @@ use super::{
     stream_input::STARVED_BYTES,
     window_size::WindowSize,
 };
-use crate::table::StreamKey;
+use crate::{SocketIo, table::StreamKey};
 
 /// A server within this round trip gets ACKs while it is still in one write. Behind a veth pair, one
 /// took up to 0.3 ms to send 60 kB.
@@ -28,6 +31,13 @@ const EARLY_TURN_DELAY: Duration = Duration::from_millis(300);
 /// After this long beyond the round trip, an answer counts as empty, and a narrowed window is restored.
 /// If bytes that only wait in the downlink's queue had that effect, they would lengthen the queue.
 pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// A withdrawn window is restored after this long without an answer. A surge loses segments, whose
+/// servers would each add a first flight to it. Plain TCP overflows the downlink for at least as long.
+const SURGE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Below a server's least retransmission timeout.
+const LOSS_CHECK_INTERVAL: Duration = Duration::from_millis(180);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum FlowState {
@@ -58,6 +68,8 @@ pub(super) struct ServerFlow {
     pub active_at: Option<Instant>,
     /// When a server that sends nothing more has become idle.
     pub idle_at: Instant,
+    /// The time of the stream's one entry in the worker's timers.
+    pub timer_at: Option<Instant>,
     /// When the buffer is next checked for a lost segment, which raises no event.
     pub loss_check_at: Option<Instant>,
     /// Until when the unread bytes wait for more to arrive.
@@ -107,6 +119,7 @@ impl ServerFlow {
             lease: WindowLease::default(),
             active_at: None,
             idle_at: now,
+            timer_at: None,
             loss_check_at: None,
             read_at: None,
             grant_bytes: None,
@@ -181,6 +194,55 @@ impl ServerFlow {
     /// Returns whether the server is idle if it sends nothing more until `idle_at`.
     pub fn may_be_idle(&self, buffer: &ReceiveBuffer) -> bool {
         self.has_short_answer || (self.has_short_segment && !buffer.is_full())
+    }
+
+    /// Returns whether the unread bytes still wait for more. That wait lasts for `duration`.
+    pub fn defer_read(&mut self, duration: Duration, now: Instant) -> bool {
+        now < *self.read_at.get_or_insert(now + duration)
+    }
+
+    /// Call when a window opens. If it is narrowed, and the server does not use it, it is restored.
+    pub fn await_silence(&mut self, buffer: &ReceiveBuffer, now: Instant) {
+        if buffer.needs_restoration() {
+            let timeout = match self.state {
+                FlowState::AwaitingResponse { window_bytes, .. }
+                    if window_bytes < FIRST_FLIGHT_BYTES =>
+                {
+                    SURGE_RESPONSE_TIMEOUT
+                }
+                _ => RESPONSE_TIMEOUT,
+            };
+            self.restore_at = Some(now + self.refills.get_min_rtt() + timeout);
+        }
+    }
+
+    /// Keeps the window of a silent server open for a retransmission, if it may have been sending.
+    pub fn check_for_loss(
+        &mut self,
+        buffer: &mut ReceiveBuffer,
+        socket: &dyn SocketIo,
+        now: Instant,
+    ) -> io::Result<()> {
+        let is_due = self.loss_check_at.take_if(|time| *time <= now).is_some();
+        if is_due && self.idle_at <= now {
+            buffer.admit_retransmission(socket)?;
+        }
+        let may_be_sending = match self.state {
+            _ if self.grant_bytes.is_some() => true,
+            // The next turn opens the window for a retransmission too.
+            _ if buffer.is_full() => false,
+            FlowState::Idle => self.loss_check_at.is_some(),
+            _ => now < self.idle_at + 3 * LOSS_CHECK_INTERVAL,
+        };
+        let may_fill_window = self.answer_bytes + FIRST_FLIGHT_BYTES
+            > buffer.get_open_bytes().min(2 * FIRST_FLIGHT_BYTES);
+        let check_at = match (self.state, self.restore_at) {
+            // The last check shares the timer of the restoration.
+            (FlowState::Idle, Some(time)) if now < time && time < now + RESPONSE_TIMEOUT => time,
+            _ => self.loss_check_at.unwrap_or(now + LOSS_CHECK_INTERVAL),
+        };
+        self.loss_check_at = (may_be_sending && may_fill_window).then_some(check_at);
+        Ok(())
     }
 
     /// Starts the next answer, for which the request advertises `window_bytes`.

@@ -86,13 +86,18 @@ impl SourceMeter {
         self.input.get_rate(now)
     }
 
+    /// Returns the mean number of bulk flows.
+    pub fn get_flow_count(&self, now: Instant) -> f64 {
+        self.flow_time.get_rate(now)
+    }
+
     pub fn compute_low_rate(&self, now: Instant) -> f64 {
         self.low_rate_input.get_rate(now).max(0.0)
     }
 
     /// Returns `None` if the source has had no bulk flow for some time.
     pub fn compute_claim(&self, now: Instant) -> Option<Claim> {
-        let flow_count = self.flow_time.get_rate(now);
+        let flow_count = self.get_flow_count(now);
         (flow_count > 0.25).then(|| Claim {
             bulk_rate: self.bulk_input.get_rate(now),
             peak_bulk_rate: self.peak_bulk_rate.get_maximum(now),

@@ -77,10 +77,11 @@ impl RequestQueue {
         }
     }
 
-    /// Returns whether a request has waited for longer than a turn takes, or will.
-    pub fn has_backlog(&self, now: Instant) -> bool {
+    /// Returns whether a request has waited for longer than a turn takes, or will on a downlink of `rate`.
+    pub fn has_backlog(&self, rate: f64, now: Instant) -> bool {
+        let flight_count = (rate * REPORT_INTERVAL.as_secs_f64()) as usize / FIRST_FLIGHT_BYTES;
         self.get_longest_wait(now) >= REPORT_INTERVAL
-            || self.requests.len() > MAX_SIMULTANEOUS_COUNT
+            || self.requests.len() > MAX_SIMULTANEOUS_COUNT.max(flight_count)
     }
 
     pub fn push_request(&mut self, request: HeldRequest) {
@@ -209,7 +210,9 @@ mod tests {
             });
             key
         });
-        assert!(queue.has_backlog(now));
+        assert!(queue.has_backlog(1e6, now));
+        // One iteration of a worker at 1 Gbit/s reads this many.
+        assert!(!queue.has_backlog(125e6, now));
         let popped_keys = [(); 3].map(|()| queue.pop_request(1, now));
         assert_eq!(popped_keys, [Some(keys[4]), Some(keys[1]), None]);
     }

@@ -3,15 +3,22 @@
 //! A lost packet makes those behind it arrive out of order, which `TCP_INFO` counts. Loss is a policer's
 //! if it starts on several connections together, and ends when they slow down. See `journal/policers.md`.
 
-use std::time::{Duration, Instant};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
-use super::link_delay::MIN_DROP_DELAY;
+use super::{SEGMENT_PAYLOAD_BYTES, link_delay::MIN_DROP_DELAY};
 use crate::{SocketIo, table::StreamKey};
 
 /// A worker reads the counters of this many streams, each once per interval. A stream that has had no
 /// input for two intervals is replaced.
 const STREAM_COUNT: usize = 8;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A check is lossy from one segment out of order in this many. On a fast line, nearly every interval has
+/// a few that were only reordered.
+const MAX_SEGMENTS_PER_LOSS: usize = 50;
 
 /// A period has this many checks, and at least this duration.
 const MIN_CHECK_COUNT: u32 = 8;
@@ -31,18 +38,25 @@ const MAX_PERIOD_COUNT: u32 = 8;
 pub(super) struct LossSampler {
     /// Each stream with its count of packets out of order, and the time of that reading.
     streams: [Option<(StreamKey, u32, Instant)>; STREAM_COUNT],
+    /// The input of each since then.
+    byte_counts: [usize; STREAM_COUNT],
 }
 
 impl LossSampler {
-    /// Call when `socket` has input. If a check is due, returns whether it has lost a packet since the previous one.
+    /// Call when `socket` has received `byte_count` bytes. If a check is due, returns whether it has lost
+    /// packets since the previous one.
     pub fn check_stream(
         &mut self,
         key: StreamKey,
         socket: &dyn SocketIo,
+        byte_count: usize,
         now: Instant,
     ) -> Option<bool> {
         let own_index = (self.streams.iter())
             .position(|stream| stream.is_some_and(|(other_key, ..)| other_key == key));
+        if let Some(index) = own_index {
+            self.byte_counts[index] += byte_count;
+        }
         let is_older = |index: usize, age| {
             self.streams[index].is_none_or(|(.., checked_at)| now - checked_at >= age)
         };
@@ -51,9 +65,14 @@ impl LossSampler {
             None => (0..STREAM_COUNT).find(|&index| is_older(index, 2 * CHECK_INTERVAL)),
         }?;
         let count = socket.read_tcp_info().ok()?.out_of_order_segments;
+        let input_bytes = mem::take(&mut self.byte_counts[index]);
         let (_, previous_count, _) = self.streams[index].replace((key, count, now))?;
-        own_index.map(|_| count != previous_count)
+        own_index.map(|_| is_lossy(count.wrapping_sub(previous_count), input_bytes))
     }
+}
+
+fn is_lossy(out_of_order_count: u32, input_bytes: usize) -> bool {
+    out_of_order_count as usize > input_bytes / (MAX_SEGMENTS_PER_LOSS * SEGMENT_PAYLOAD_BYTES)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -144,6 +163,13 @@ mod tests {
             detector.detect_cause(total_bytes, Some(delay), now)
         });
         causes.collect()
+    }
+
+    #[test]
+    fn a_few_reordered_segments_of_a_fast_stream_are_no_loss() {
+        // 100 ms at 1 Gbit/s and at 5 Mbit/s.
+        assert!(!is_lossy(40, 12_500_000) && is_lossy(400, 12_500_000));
+        assert!(!is_lossy(0, 62_500) && is_lossy(1, 62_500));
     }
 
     #[test]

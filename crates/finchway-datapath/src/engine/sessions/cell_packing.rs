@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_protocol::{ProtocolError, cell::CellSize, frame::Demand, message::PayloadWriter};
+use finchway_protocol::{
+    ProtocolError, cell::CellSize, frame::Demand, message::PayloadWriter, stream::MIN_READ_BYTES,
+};
 use finchway_scheduler::priority::{Backlog, Source};
 
 use super::Sessions;
@@ -286,7 +288,14 @@ impl Sessions {
             self.mark_sent_data(key, forwarder);
         }
         self.mark_confirmation(key, forwarder);
-        self.update_stream(key, forwarder, context);
+        // With this much left, the stream neither reads nor ends before its next cell.
+        if self.streams[key].get_sendable_bytes() < MIN_READ_BYTES {
+            return self.update_stream(key, forwarder, context);
+        }
+        self.schedule_stream(key, forwarder, context);
+        if self.served_streams.last() != Some(&key) {
+            self.served_streams.push(key);
+        }
     }
 
     /// Tells the scheduler if the circuit's end has messages, and the credit for a cell.
@@ -316,6 +325,11 @@ impl Sessions {
     ) -> Result<(), ProtocolError> {
         let (key, mut result) = (turn.key, Ok(()));
         self.served_channel = Some(key);
+        if let Some(stream) =
+            (forwarder.get_multiplexer(key)).and_then(|end| end.send_queue.iter().next())
+        {
+            self.prefetch_stream(stream, forwarder);
+        }
         while result.is_ok() && turn.has_room(&forwarder[key]) {
             let size = self.select_cell_size(&forwarder[key], quantum, context);
             let range = turn.encode_cell_header(&forwarder[key], size.to_bytes(), output);
@@ -333,6 +347,9 @@ impl Sessions {
             {
                 result = forwarder.seal_own_cell(turn, output, range, context);
             }
+        }
+        while let Some(stream) = self.served_streams.pop() {
+            self.update_stream(stream, forwarder, context);
         }
         self.served_channel = None;
         self.update_monitor(key, forwarder, context);

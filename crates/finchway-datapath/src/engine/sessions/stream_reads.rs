@@ -50,6 +50,7 @@ impl Sessions {
     pub fn serve_next_window(&mut self, forwarder: &mut Forwarder, context: &mut Context) -> bool {
         let servers = &mut context.ingress.servers;
         let key = if let Some(key) = servers.select_turn(context.now) {
+            self.prefetch_stream(key, forwarder);
             let (connection, sender) =
                 split_stream(&mut self.streams[key]).expect("the stream has a socket");
             servers.grant_turn(
@@ -59,6 +60,7 @@ impl Sessions {
             );
             key
         } else if let Some(key) = servers.pop_due_stream(context.now) {
+            self.prefetch_stream(key, forwarder);
             key
         } else {
             return false;
@@ -175,7 +177,9 @@ impl Sessions {
             return false;
         }
         if let Some(socket) = connection.io.get_socket().filter(|_| input.is_paced()) {
-            context.ingress.check_server_loss(key, socket, context.now);
+            context
+                .ingress
+                .check_server_loss(key, socket, byte_count, context.now);
         }
         let source =
             match context

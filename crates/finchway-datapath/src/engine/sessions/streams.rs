@@ -13,6 +13,7 @@ use crate::{
     engine::{context::Context, forwarder::Forwarder},
     history::StreamChange,
     memory::Charge,
+    prefetch::prefetch_value,
     statistics::EvictionReason,
     stream::{
         client_end::StreamEvent,
@@ -232,6 +233,9 @@ impl Sessions {
         forwarder: &mut Forwarder,
         context: &mut Context,
     ) -> Result<(), ProtocolError> {
+        if self.updated_streams.last() != Some(&key) {
+            self.prefetch_stream(key, forwarder);
+        }
         let stream = &mut *self.streams[key];
         match &mut stream.side {
             Side::Client(client) => client.check_message(&message, context.now)?,
@@ -348,8 +352,33 @@ impl Sessions {
                 return self.close_stream(key, result, forwarder, context);
             }
         }
+        self.streams[key].reserve_memory(&mut context.memory, context.now);
+        self.schedule_stream(key, forwarder, context);
+    }
+
+    /// Starts to load what [`Self::update_stream`] reads. At a busy exit, none of that is in the cache.
+    pub(super) fn prefetch_stream(&self, key: StreamKey, forwarder: &Forwarder) {
+        let Some(stream) = self.streams.get(key) else {
+            return;
+        };
+        prefetch_value::<StreamState>(stream);
+        if let Some(connection) = &stream.connection {
+            prefetch_value(&*connection.io);
+            connection.input.prefetch_flow();
+        }
+        if let Some(attachment) = stream.attachment.as_ref().filter(|to| to.is_ready) {
+            forwarder.prefetch_entry(attachment.channel);
+        }
+    }
+
+    /// Queues the stream on its circuit if it has messages.
+    pub(super) fn schedule_stream(
+        &mut self,
+        key: StreamKey,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
         let stream = &mut *self.streams[key];
-        stream.reserve_memory(&mut context.memory, context.now);
         if stream.has_messages()
             && let Some(attachment) = &mut stream.attachment
         {
@@ -371,6 +400,7 @@ impl Sessions {
         forwarder: &mut Forwarder,
         context: &mut Context,
     ) {
+        self.prefetch_stream(key, forwarder);
         let (now, stream) = (context.now, &self.streams[key]);
         let is_quota_exhausted = context.shared.is_quota_exhausted();
         if is_quota_exhausted && stream.has_expired(|| Duration::ZERO, now) {
@@ -410,6 +440,9 @@ impl Sessions {
         self.report_blocking(key, forwarder, context);
         self.report_stream_class(key, forwarder, context);
         self.update_stream(key, forwarder, context);
+        if self.streams[key].is_idle() {
+            self.streams.mark_idle(key);
+        }
     }
 
     fn handle_reset(

@@ -1,9 +1,6 @@
 //! Decides when a request leaves for its server, and which window it advertises for the answer.
 
-use std::{
-    cmp::Reverse,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use super::ServerWindows;
 use crate::{
@@ -39,7 +36,7 @@ impl ServerWindows {
             FlowState::Withdrawing { window_bytes } if !socket.is_changing_window() => {
                 flow.narrowed_bytes = socket.has_changed_window().then_some(window_bytes);
                 self.await_response(flow, window_bytes, now);
-                self.await_silence(flow, buffer, now);
+                flow.await_silence(buffer, now);
             }
             FlowState::Idle | FlowState::Receiving
                 if pause >= IDLE_DURATION
@@ -183,7 +180,6 @@ impl ServerWindows {
             window_bytes,
         };
         flow.idle_at = now + flow.get_idle_timeout();
-        self.timers.push(Reverse((flow.idle_at, flow.key)));
     }
 
     /// Lets the next answer have what plain TCP would take before the server can close.
@@ -202,7 +198,7 @@ impl ServerWindows {
         // A socket that rejects this has failed, which its next read or write reports.
         let _ = (buffer.restore_window(socket, true))
             .and_then(|()| buffer.widen_window(socket, window_bytes));
-        self.await_silence(flow, buffer, now);
+        flow.await_silence(buffer, now);
         flow.start_answer(buffer.get_open_bytes().max(FIRST_WINDOW_BYTES));
         flow.read_at = None;
     }

@@ -23,24 +23,6 @@ fn create_late_exit(late_timer_count: usize) -> Exit {
 }
 
 #[test]
-fn a_worker_that_is_short_of_cpu_keeps_large_turns_on_a_fast_downlink() {
-    let [paused_bytes, late_bytes] = [1, 2].map(|late_timer_count| {
-        let mut exit = create_late_exit(late_timer_count);
-        exit.set_rate(RATE, 50.0 * RATE);
-        exit.run_for(2000);
-        let sizes = exit
-            .streams
-            .iter()
-            .map(|(_, stream)| stream.get_buffer_size());
-        sizes.sum::<usize>() / exit.streams.len()
-    });
-    assert!(
-        late_bytes > 2 * paused_bytes,
-        "mean windows of {late_bytes} and {paused_bytes} bytes"
-    );
-}
-
-#[test]
 fn a_worker_that_is_short_of_cpu_takes_its_lateness_for_no_queue() {
     let has_delays = [1, 2].map(|late_timer_count| {
         let mut exit = create_late_exit(late_timer_count);

@@ -41,7 +41,7 @@ pub(super) struct BufferUsage {
 
 impl BufferUsage {
     /// Returns an upper bound of the bytes in the socket's send buffer, or 0 if they are negligible.
-    fn estimate_send_buffer_bytes(&self) -> usize {
+    pub fn estimate_send_buffer_bytes(&self) -> usize {
         let byte_count = self.measured_bytes + self.written_bytes;
         usize::from(byte_count >= MIN_SEND_BUFFER_BYTES) * byte_count
     }

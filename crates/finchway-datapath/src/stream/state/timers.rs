@@ -8,7 +8,7 @@ use finchway_protocol::{
 };
 
 use super::{Side, StreamState};
-use crate::stream::ending::{EndingEvent, PeerState};
+use crate::stream::ending::{Ending, EndingEvent, PeerState};
 
 /// A client looks for its application's socket once the stream has not moved for this long.
 const BLOCKED_STREAM_DELAY: Duration = Duration::from_secs(20);
@@ -37,6 +37,19 @@ impl StreamState {
         if let Side::Far(far_end) = &mut self.side {
             far_end.expire_reservation(self.detached_since, now);
         }
+    }
+
+    /// Returns whether a far end's stream waits for input from either side, and has only timers of many seconds.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.side, Side::Far(_))
+            && self.detached_since.is_none()
+            && self.ending == Ending::OPEN
+            && !self.receiver.is_ended()
+            && self.sender.get_unsent_bytes() + self.receiver.get_undelivered_bytes() == 0
+            && self.usage.estimate_send_buffer_bytes() == 0
+            && (self.connection.as_ref()).is_some_and(|connection| {
+                !connection.is_read_closed() && connection.input.is_idle()
+            })
     }
 
     /// Returns whether the stream has been detached for as long as a far end keeps any.
