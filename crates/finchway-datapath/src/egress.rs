@@ -6,6 +6,7 @@ mod local_destination;
 mod round;
 mod shared_delay;
 mod socket;
+mod tail_packets;
 pub(crate) mod teardown_pacer;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ pub use finchway_scheduler::Blocked;
 use finchway_scheduler::{AckDelay, SchedulerKind, TICK, Urgency, priority::Shard};
 use kist::KistRounds;
 use socket::GatedSocket;
+use tail_packets::TailTimers;
 pub use uplink::Uplink;
 
 use crate::{prefetch::prefetch_value, socket::Socket, table::ChannelKey};
@@ -55,6 +57,7 @@ pub struct Egress {
     uplink: Arc<Uplink>,
     sockets: Vec<Option<GatedSocket>>,
     meter: DelayMeter,
+    tail_timers: TailTimers,
     /// Present if the write that is being prepared will be timed: the bytes that it stands for.
     sample_bytes: Option<u64>,
     ticks_until: Instant,
@@ -84,6 +87,7 @@ impl Egress {
             uplink,
             sockets: Vec::new(),
             meter: DelayMeter::default(),
+            tail_timers: TailTimers::new(now),
             sample_bytes: None,
             ticks_until: now,
             pacer_limited_until: now,
@@ -214,7 +218,12 @@ impl Egress {
             .meter
             .get_next_timeout()
             .or(self.kist_rounds.get_open_round());
-        poll_at.into_iter().chain(self.continue_at).min()
+        let timeouts = [
+            poll_at,
+            self.continue_at,
+            self.tail_timers.get_next_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
     }
 
     /// Returns the socket's minimum RTT as of its latest sample.

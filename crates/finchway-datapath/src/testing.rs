@@ -9,6 +9,8 @@ mod case;
 mod choices;
 mod client;
 #[cfg(test)]
+mod cold_link_tests;
+#[cfg(test)]
 mod ending_tests;
 #[cfg(test)]
 mod event_order_tests;

@@ -8,7 +8,7 @@ use std::{
 
 use finchway_scheduler::{
     AckDelay, AckPredictor, CongestionControl, CongestionControlSelector, PathDelay, SchedulerKind,
-    SocketWindow, TimeoutRecovery, UNSENT_LOW_WATER_BYTES,
+    SocketWindow, TailTimer, TimeoutRecovery, UNSENT_LOW_WATER_BYTES,
 };
 
 use super::{PACKET_HEADER_BYTES, Uplink};
@@ -25,6 +25,7 @@ pub(super) struct GatedSocket {
     pub acks: AckPredictor,
     pub ack_delay: AckDelay,
     pub path_delay: PathDelay,
+    pub tail_timer: TailTimer,
     timeout_recovery: TimeoutRecovery,
     pub selector: CongestionControlSelector,
     /// Reno is selected, and the host allows it.
@@ -40,6 +41,7 @@ impl GatedSocket {
             acks: AckPredictor::default(),
             ack_delay: AckDelay::new(Duration::ZERO, now),
             path_delay: PathDelay::new(now),
+            tail_timer: TailTimer::default(),
             timeout_recovery: TimeoutRecovery::default(),
             selector: CongestionControlSelector::default(),
             uses_reno: true,
@@ -65,6 +67,9 @@ impl GatedSocket {
         let previous = self.window.get_sample();
         let sample = self.stream.read_tcp_info().unwrap_or(*previous);
         let has_timed_out = self.timeout_recovery.handle_sample(&sample);
+        if uplink.kind == SchedulerKind::Paced {
+            self.tail_timer.handle_sample(previous, &sample);
+        }
         let ack_count = sample.empty_segments.wrapping_sub(previous.empty_segments);
         // An estimated rate adapts to unpredicted ACKs by itself, but `bandwidth_rate` does not.
         if let excess_count @ 1.. = self.acks.record_sent_acks(ack_count as usize, now)

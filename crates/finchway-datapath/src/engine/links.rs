@@ -182,10 +182,16 @@ impl Links {
         &mut self,
         key: LinkKey,
         plaintext: &[u8],
+        max_record_size: usize,
         context: &mut Context,
     ) -> io::Result<usize> {
         let link = &mut self.links[key];
-        let byte_count = link.write_plaintext(plaintext, &mut self.record_buffer, context.now)?;
+        let byte_count = link.write_plaintext(
+            plaintext,
+            max_record_size,
+            &mut self.record_buffer,
+            context.now,
+        )?;
         let socket = link.socket_index;
         if link.has_unsent_bytes() {
             // The control flow stays ready, so that the writable event leads to another write.

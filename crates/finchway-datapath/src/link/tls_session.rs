@@ -34,10 +34,17 @@ impl TlsSession {
     }
 
     /// Encrypts `plaintext` into `buffer`, writes what the socket accepts, and returns that byte count.
-    pub fn write_plaintext(&mut self, plaintext: &[u8], buffer: &mut Vec<u8>) -> io::Result<usize> {
+    pub fn write_plaintext(
+        &mut self,
+        plaintext: &[u8],
+        max_record_size: usize,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<usize> {
         buffer.clear();
         buffer.extend(mem::take(&mut self.unsent_bytes));
-        self.records.seal_records(plaintext, buffer)?;
+        for part in plaintext.chunks(max_record_size) {
+            self.records.seal_records(part, buffer)?;
+        }
         let mut unsent_bytes = &buffer[..];
         while !unsent_bytes.is_empty()
             && let Some(count) =

@@ -73,9 +73,9 @@ impl PeerLink {
             }
         }
         self.input = input.to_vec();
-        let _ = self
-            .session
-            .write_plaintext(&mem::take(&mut self.output), &mut Vec::new());
+        let _ =
+            self.session
+                .write_plaintext(&mem::take(&mut self.output), usize::MAX, &mut Vec::new());
     }
 
     pub fn queue_frame(&mut self, frame: &Frame<'_>) {

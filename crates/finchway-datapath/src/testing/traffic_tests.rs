@@ -324,18 +324,16 @@ fn padding_pauses_after_a_low_rate_cell_has_waited() {
     }));
     uplink.set_bandwidth_rate(Some(200_000), case.network.now);
     let has_padded = [(); 2].map(|()| {
-        let get_sent_bytes = |case: &Case| {
-            case.network.nodes[MIDDLE]
-                .shared
-                .sum_statistics()
-                .sent_bytes
+        let count_overhead_bytes = || {
+            let statistics = shared.sum_statistics();
+            statistics.sent_bytes - statistics.relayed_bytes
         };
-        let (sent_bytes, (worker, link)) =
-            (get_sent_bytes(&case), case.network.links[&(MIDDLE, EXIT)]);
+        let (overhead_bytes, (worker, link)) =
+            (count_overhead_bytes(), case.network.links[&(MIDDLE, EXIT)]);
         let command = LinkCommand::SendPadding(1500 * ROUND_DURATION);
         case.network.nodes[MIDDLE].post_command(worker, Command::Link(link, command));
         run_rounds(&mut case, 1500);
-        get_sent_bytes(&case) - sent_bytes > 40_000
+        count_overhead_bytes() - overhead_bytes > 10_000
     });
     assert_eq!(has_padded, [false, true]);
 }

@@ -62,7 +62,6 @@ impl Forwarder {
             .get_sample(channel.socket_index)
             .get_window_rtt()
             + CREDIT_LOOP_DELAY;
-        let next_wait = next_wait.unwrap_or(LOW_RATE_WAIT);
         channel
             .window
             .record_drained(byte_count, round_trip, context.now);
@@ -78,6 +77,11 @@ impl Forwarder {
         if let Some(byte_count) = grant {
             let channel = &self.channels[key];
             let (link, circuit_id) = (channel.link, channel.get_circuit_id());
+            let next_wait = match next_wait {
+                Some(next_wait) => next_wait,
+                None if channel.window.has_drained_burst() => Duration::ZERO,
+                None => LOW_RATE_WAIT,
+            };
             let delay = (next_wait * 2 / 3).saturating_sub(round_trip);
             let frame = Frame::Credit {
                 circuit_id,

@@ -28,7 +28,7 @@ pub(in crate::engine) struct Turn {
     /// No further cell starts at or beyond this length.
     limit: usize,
     demand: Demand,
-    is_bulk: bool,
+    pub is_bulk: bool,
     /// How long the channel has waited for this turn.
     wait: Duration,
     forwarded_bytes: usize,
