@@ -148,9 +148,14 @@ impl RequestQueue {
         let ordinary_share = ordinary_bytes / self.recent_requests.get_sum(now).max(held_count);
         // Only known answers count as larger than a first flight, so that no guess cuts a reply.
         let flight_fraction = FIRST_FLIGHT_BYTES as f64 / MAX_FIRST_ANSWER_BYTES as f64;
-        let flights_per_answer =
-            self.answers.predict_fraction(flight_fraction, now) / flight_fraction;
+        let flights_per_answer = self.predict_fraction(flight_fraction, now) / flight_fraction;
         (held_share.max(ordinary_share) / flights_per_answer) as usize
+    }
+
+    /// See [`AnswerHistory::predict_fraction`].
+    pub fn predict_fraction(&self, unknown_fraction: f64, now: Instant) -> f64 {
+        let held_count = self.requests.len().saturating_sub(1);
+        (self.answers).predict_fraction(unknown_fraction, held_count, now)
     }
 
     /// Returns whether the answers to the held requests are likely to exceed a first flight. A shorter

@@ -21,6 +21,9 @@ use crate::{
 /// After this long without traffic, a stream's next request may start a download.
 const IDLE_DURATION: Duration = Duration::from_secs(2);
 
+/// Chat's answers stay below this mean, even with one download among ten of them.
+const MAX_SMALL_ANSWER_BYTES: usize = FIRST_FLIGHT_BYTES / 2;
+
 /// What the default receive buffer of Linux takes from a near server without a read.
 const NEAR_WINDOW_BYTES: usize = 2 * DEFAULT_WINDOW_BYTES;
 
@@ -84,8 +87,19 @@ impl ServerWindows {
         if self.held_count == 0 {
             return None;
         }
-        let ready_at = self.budget.compute_ready_time(Lessee::Request, now);
+        let ready_at = self.compute_lease_time(now);
         (self.requests.lock()).get_next_timeout(ready_at, self.budget.get_rate(), now)
+    }
+
+    /// Returns when the budget has room for the next answer. One that is likely to be small does not wait
+    /// for the lease of a large one: on a slow line, that takes longer than P3 allows.
+    fn compute_lease_time(&self, now: Instant) -> Instant {
+        let ready_at = self.budget.compute_ready_time(Lessee::Request, now);
+        let fraction = self.requests.lock().predict_fraction(1.0, now);
+        let is_small = fraction * (MAX_FIRST_ANSWER_BYTES as f64) < MAX_SMALL_ANSWER_BYTES as f64;
+        let overdraft =
+            f64::from(is_small) * MAX_FIRST_ANSWER_BYTES as f64 / self.budget.get_rate();
+        now + (ready_at - now).saturating_sub(Duration::from_secs_f64(overdraft))
     }
 
     /// Leases the likely answer to a held request of `request_bytes`. The request may then be written,
@@ -106,7 +120,7 @@ impl ServerWindows {
         if !socket.can_withdraw_window() {
             self.requests.lock().cancel_withdrawals();
         }
-        let is_overdue = self.budget.compute_ready_time(Lessee::Request, now) > now;
+        let is_overdue = self.compute_lease_time(now) > now;
         let rate = f64::from(!is_overdue) * self.budget.get_rate();
         let window_bytes =
             (MAX_FIRST_ANSWER_BYTES + buffer.get_leased_memory()).min(DEFAULT_WINDOW_BYTES);
@@ -130,8 +144,8 @@ impl ServerWindows {
                 && socket.start_window_withdrawal(byte_count)
         });
         let window_bytes = narrowed_bytes.unwrap_or(window_bytes);
-        let expected_bytes = (self.requests.lock().answers.predict_fraction(1.0, now)
-            * window_bytes as f64) as usize;
+        let expected_bytes =
+            (self.requests.lock().predict_fraction(1.0, now) * window_bytes as f64) as usize;
         // Overdue requests would accumulate a debt without a bound.
         if !is_overdue {
             (self.budget).extend_lease(&mut flow.lease, expected_bytes, Some(Lessee::Request), now);

@@ -288,3 +288,25 @@ fn requests_of_a_surge_each_admit_a_first_flight_with_the_privilege() {
     exit.run_for(3000);
     assert_first_flights(&exit, &keys);
 }
+
+#[test]
+fn irregular_requests_with_small_answers_do_not_wait_on_a_slow_line() {
+    run_in_both_modes(|mut exit| {
+        exit.line_rate = 625e3;
+        exit.set_rate(600e3, 600e3);
+        (0..3).for_each(|_| _ = exit.send_request(20, ENDLESS));
+        let keys = open_used_streams(&mut exit, 50);
+        let mut waits = Vec::new();
+        // Each stream pauses for over 2 s, so every request needs a lease.
+        for (&key, gap) in keys.iter().cycle().zip([5, 150, 20, 90].repeat(50)) {
+            exit.repeat_request(key, 2500);
+            let held_ticks = (0..gap).filter(|_| {
+                exit.run_for(1);
+                exit.is_request_held(key)
+            });
+            waits.push(held_ticks.count());
+        }
+        let max_wait = waits[50..].iter().max();
+        assert_eq!(max_wait, Some(&0), "waits in milliseconds: {waits:?}");
+    });
+}
