@@ -16,10 +16,10 @@ use std::{
 };
 
 use finchway_config::ConfigError;
-use finchway_directory::{DirectoryError, DirectoryHandle, Subscriber};
+use finchway_directory::{DirectoryError, DirectoryHandle, DownloadSources, Subscriber};
 use finchway_protocol::identity::{Identity, IdentityKey};
 use finchway_storage::{DataDirectory, StorageError};
-use finchway_transport::{DataPath, source_address::NetworkMonitor, tls::Connector};
+use finchway_transport::{DataPath, access::{Access, AccessError}, source_address::NetworkMonitor, tls::Connector};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::{sync::broadcast, time::timeout};
@@ -58,6 +58,8 @@ pub enum ClientError {
     BootstrapTimeout { timeout: Duration, problem: String },
     #[error("cannot start the client: {0}")]
     Io(io::Error),
+    #[error(transparent)]
+    Access(#[from] AccessError),
     #[error(transparent)]
     Endpoint(#[from] EndpointError),
     #[error(transparent)]
@@ -100,11 +102,12 @@ impl ClientCore {
         data_directory: Arc<DataDirectory>,
     ) -> Result<Self, ClientError> {
         let sample = load_guards(&data_directory)?;
-        let pool = Pool::new(settings.paths.clone(), sample, Driver::read_clock());
+        let pool = Pool::new(settings.paths.to_effective(), sample, Driver::read_clock());
+        let connector = start_connector(settings, &data_directory)?;
         let services = ClientServices {
             data_path: DataPath::start(&settings.data_path).map_err(ClientError::Io)?,
-            subscriber: start_subscriber(settings, data_directory.clone(), &pool)?,
-            connector: Connector::new(None),
+            subscriber: start_subscriber(settings, data_directory.clone(), &pool, connector.clone())?,
+            connector,
             network_monitor: NetworkMonitor::start(),
             awake_count: Arc::default(),
         };
@@ -114,8 +117,9 @@ impl ClientCore {
     /// Starts another client that shares only this one's worker threads and directory, for test
     /// networks. Its identity and guards are not saved, and a shutdown resets the streams of both.
     pub fn start_shared(&self, settings: &ClientSettings) -> Result<Self, ClientError> {
+        self.check_access(settings)?;
         let pool = Pool::new(
-            settings.paths.clone(),
+            settings.paths.to_effective(),
             GuardSample::default(),
             Driver::read_clock(),
         );
@@ -158,10 +162,12 @@ impl ClientCore {
             driver,
             ..
         } = &*self.0;
-        let now = Driver::read_clock();
+        let (now, access) = (Driver::read_clock(), services.connector.get_access());
         driver.inspect_pool(|pool| ClientStatus {
             identity: *identity,
             guards: pool.list_guards(),
+            intermediaries: access.list_statuses(),
+reachable_ports: access.get_settings().reachable_ports.clone(),
             circuits: pool.list_circuits(now),
             problem: pool
                 .get_blocking_error()
@@ -189,6 +195,7 @@ impl ClientCore {
             requests,
             ..
         } = &*self.0;
+        self.check_access(settings)?;
         let mut routing = Routing::new(settings)?;
         services.data_path.reload_settings(&settings.data_path);
         let current_routing = &mut requests.lock().routing;
@@ -217,6 +224,17 @@ impl ClientCore {
         }
     }
 
+    fn check_access(&self, settings: &ClientSettings) -> Result<(), AccessError> {
+        let running = self.0.services.connector.get_access().get_settings();
+        match running.find_changed_key(&settings.paths.access) {
+            Some(key) => Err(AccessError {
+                key,
+                cause: "changing this key requires a restart".to_owned(),
+            }),
+            None => Ok(()),
+        }
+    }
+
     fn start_driver(
         settings: &ClientSettings,
         services: ClientServices,
@@ -237,7 +255,7 @@ impl ClientCore {
             &tasks,
         );
         let driver = Arc::new(driver);
-        let paths = settings.paths.clone();
+        let paths = settings.paths.to_effective();
         let hidden = HiddenNode::new(
             services.clone(),
             driver.clone(),
@@ -262,17 +280,25 @@ impl ClientCore {
     }
 }
 
+fn start_connector(settings: &ClientSettings, data_directory: &DataDirectory) -> Result<Connector, ClientError> {
+    settings.paths.access.validate()?;
+    let access = Access::start(settings.paths.access.clone(), data_directory.get_path());
+    Ok(Connector::for_client(access.map_err(ClientError::Io)?))
+}
+
 fn start_subscriber(
     settings: &ClientSettings,
     data_directory: Arc<DataDirectory>,
     pool: &Pool,
+    connector: Connector,
 ) -> Result<Subscriber, DirectoryError> {
-    Subscriber::start_with_caches(
-        settings.directory.clone(),
-        Some(data_directory),
-        pool.list_caches(),
-        settings.paths.excluded_relays.clone(),
-    )
+    let sources = DownloadSources {
+        connector,
+        guards: pool.list_caches(),
+        excluded_relays: settings.paths.excluded_relays.clone(),
+        fallback_caches: settings.fallback_caches.clone(),
+    };
+    Subscriber::start_with_sources(settings.directory.clone(), Some(data_directory), sources)
 }
 
 impl Drop for State {

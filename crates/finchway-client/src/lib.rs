@@ -34,7 +34,7 @@ pub use failure::{FailureKind, StreamFailure};
 // The types of other crates that the API needs, so that a program has one dependency.
 pub use finchway_config::ConfigError;
 pub use finchway_directory::{
-    DirectoryError,
+    AuthorityAddress, DirectoryError,
     hidden::{ClientPublicKey, KeyName, ServiceKey, ServiceName},
 };
 pub use finchway_protocol::{
@@ -43,6 +43,7 @@ pub use finchway_protocol::{
     message::HopAddress,
 };
 pub use finchway_storage::{DataDirectory, StorageError};
+pub use finchway_transport::access::{AccessError, AccessSettings, Bridge, IntermediaryStatus, UpstreamProxy};
 pub use hidden::{Service, ServiceError, ServiceOptions, ServiceStatus};
 pub use options::{IsolationToken, NameAccess, StreamOptions};
 pub use pool::StreamId;

@@ -36,7 +36,7 @@ impl Routing {
     pub fn new(settings: &ClientSettings) -> Result<Self, EndpointError> {
         let public_entries = (settings.endpoints.iter()).filter(|entry| entry.allow_any_program);
         Ok(Self {
-            paths: settings.paths.clone(),
+            paths: settings.paths.to_effective(),
             endpoints: index_endpoints(&settings.endpoints)?,
             public_endpoints: index_endpoints(public_entries)?,
             removed_endpoints: Vec::new(),

@@ -26,15 +26,28 @@ impl ClientServices {
         self.subscriber.set_paused(*count == 0);
     }
 
-    /// Adds the cause of a missing directory, which only the subscriber knows.
+    /// Adds the cause of a missing directory or link, which the pool does not know.
     pub(crate) fn describe_error(&self, error: StreamError) -> String {
-        let is_missing = error == StreamError::NoDirectory;
-        match is_missing
-            .then(|| self.subscriber.get_status().problem)
-            .flatten()
-        {
+        let problem = match error {
+            StreamError::NoDirectory => {
+                (self.describe_intermediaries()).or_else(|| self.subscriber.get_status().problem)
+            }
+            StreamError::Offline => self.describe_intermediaries(),
+            _ => None,
+        };
+        match problem {
             Some(problem) => format!("{error}: {problem}"),
             None => error.to_string(),
         }
+    }
+
+    /// Returns the problem of the proxy, or of the first bridge if all have one.
+    fn describe_intermediaries(&self) -> Option<String> {
+        let statuses = self.connector.get_access().list_statuses().into_iter();
+        let problems = statuses.map(|status| {
+            let (prefix, problem) = (format!("{}: ", status.name), status.problem?);
+            Some(prefix.clone() + problem.trim_start_matches(&prefix))
+        });
+        Option::<Vec<_>>::from_iter(problems)?.into_iter().next()
     }
 }

@@ -3,9 +3,9 @@
 use std::{collections::HashMap, path::Path, sync::Arc};
 
 use finchway_config::{ConfigError, NetworkFile};
-use finchway_directory::{DirectorySettings, hidden::ServiceName};
+use finchway_directory::{AuthorityAddress, DirectorySettings, hidden::ServiceName};
 use finchway_protocol::{handshake::OnionPublicKey, identity::Identity, message::HopAddress};
-use finchway_transport::DataPathSettings;
+use finchway_transport::{DataPathSettings, access::AccessSettings};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -18,6 +18,8 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct ClientSettings {
     pub directory: DirectorySettings,
+    /// With `reachable_ports`, the relays that are asked for lists before any authority.
+    pub fallback_caches: Vec<AuthorityAddress>,
     pub paths: PathSettings,
     pub endpoints: Vec<EndpointAddress>,
     pub data_path: DataPathSettings,
@@ -29,6 +31,7 @@ impl ClientSettings {
         let path = path.as_ref();
         Ok(Self {
             directory: NetworkFile::load_settings(path, NetworkFile::is_testing_network(path)?)?,
+            fallback_caches: NetworkFile::load_fallback_caches(path)?,
             paths: PathSettings::default(),
             endpoints: Vec::new(),
             data_path: DataPathSettings::default(),
@@ -48,6 +51,19 @@ pub struct PathSettings {
     pub exits: Vec<Identity>,
     /// These serve in no position.
     pub excluded_relays: Vec<Identity>,
+    /// Bridges, a proxy, or the ports that a firewall passes. A reload cannot change it.
+    pub access: AccessSettings,
+}
+
+impl PathSettings {
+    /// Replaces `guards` with those of the bridges, if there are any.
+    pub(crate) fn to_effective(&self) -> Self {
+        let mut settings = self.clone();
+        if !self.access.bridges.is_empty() {
+            settings.guards = self.access.list_bridge_guards();
+        }
+        settings
+    }
 }
 
 /// What streams must have in common to share a path.

@@ -2,7 +2,7 @@
 
 use finchway_directory::DirectoryStatus;
 use finchway_protocol::{identity::Identity, message::HopAddress};
-use finchway_transport::DataPathStatus;
+use finchway_transport::{DataPathStatus, access::IntermediaryStatus};
 use serde::{Deserialize, Serialize};
 
 use crate::hidden::ServiceStatus;
@@ -12,6 +12,12 @@ pub struct ClientStatus {
     /// The value to list in an endpoint's `authorized_clients`.
     pub identity: Identity,
     pub guards: Vec<GuardStatus>,
+    /// The bridges, or else the upstream proxy.
+    #[serde(default)]
+    pub intermediaries: Vec<IntermediaryStatus>,
+    /// Empty if all ports are.
+    #[serde(default)]
+    pub reachable_ports: Vec<u16>,
     pub circuits: Vec<CircuitStatus>,
     /// Why the client has no circuit, if it has none.
     pub problem: Option<String>,

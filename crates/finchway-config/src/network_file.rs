@@ -27,6 +27,9 @@ pub struct NetworkFile {
     pub authorities: Vec<AuthorityAddress>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub signatures: Vec<AuthoritySignature>,
+    /// Not signed: a cache can only withhold lists.
+    #[serde(default, deserialize_with = "deserialize_authorities", skip_serializing_if = "Vec::is_empty")]
+    fallback_caches: Vec<AuthorityAddress>,
 }
 
 impl NetworkFile {
@@ -43,6 +46,11 @@ impl NetworkFile {
     pub fn is_testing_network(path: &Path) -> Result<bool, ConfigError> {
         let authorities = Self::parse(&ConfigFile::read(path)?)?.authorities;
         Ok((authorities.iter()).all(|authority| authority.address.ip().is_loopback()))
+    }
+
+    /// Returns the relays from which a client with `reachable_ports` gets its first lists.
+    pub fn load_fallback_caches(path: &Path) -> Result<Vec<AuthorityAddress>, ConfigError> {
+        Ok(Self::parse(&ConfigFile::read(path)?)?.fallback_caches)
     }
 
     pub fn load_settings(
@@ -91,6 +99,10 @@ impl NetworkFile {
 
     /// With edited addresses, the result is an edited signed file, which overrides its successor.
     pub fn format_settings(settings: DirectorySettings) -> String {
+        Self::format_with_caches(settings, Vec::new())
+    }
+
+    pub fn format_with_caches(settings: DirectorySettings, fallback_caches: Vec<AuthorityAddress>) -> String {
         let (serial, predecessors, signatures) = settings
             .successor
             .map(|successor| {
@@ -107,6 +119,7 @@ impl NetworkFile {
             predecessors,
             authorities: settings.authorities,
             signatures,
+            fallback_caches,
         };
         HEADER.to_owned() + &toml::to_string_pretty(&file).expect("a network file is valid TOML")
     }

@@ -60,7 +60,7 @@ pub use crate::{
     settings::{AuthorityAddress, DirectorySettings},
     standing::{GuardShortfall, WeightLimit},
     store::{DirectoryStatus, load_current_settings, load_shared_authorities},
-    subscriber::Subscriber,
+    subscriber::{DownloadSources, Subscriber},
     successor::{AuthoritySignature, Successor},
     uplink::{DEFAULT_CAPACITY, Uplink},
     view::NetworkView,

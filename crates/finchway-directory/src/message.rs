@@ -172,13 +172,14 @@ impl Connection {
             let is_full = cause
                 .get_ref()
                 .is_some_and(|cause| cause.is::<ConnectionRefusal>());
+            let address = (connector.get_access().get_settings()).describe_address(server.address);
             io::Error::new(
                 if is_full {
                     SERVER_FULL_KIND
                 } else {
                     cause.kind()
                 },
-                format!("cannot connect to {}: {cause}", server.address),
+                format!("cannot connect to {address}: {cause}"),
             )
         })?;
         Ok(Self {

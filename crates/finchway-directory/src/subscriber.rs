@@ -1,12 +1,14 @@
 //! Keeps a node's view of the network current.
 
 mod clock;
+mod restricted;
 mod round;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use finchway_protocol::identity::Identity;
 use finchway_storage::DataDirectory;
+use finchway_transport::tls::Connector;
 use parking_lot::Mutex;
 use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
 use tokio::{
@@ -45,8 +47,32 @@ pub struct Subscriber {
     _task: Arc<JoinSet<()>>,
 }
 
+/// The servers that a client may ask from its first download on.
+pub struct DownloadSources {
+    pub connector: Connector,
+    /// See [`Subscriber::prefer_caches`].
+    pub guards: Vec<Identity>,
+    /// See [`Subscriber::exclude_caches`].
+    pub excluded_relays: Vec<Identity>,
+    /// With `reachable_ports`, these are asked before any authority.
+    pub fallback_caches: Vec<AuthorityAddress>,
+}
+
+impl Default for DownloadSources {
+    fn default() -> Self {
+        Self {
+            connector: Connector::new(None),
+            guards: Vec::new(),
+            excluded_relays: Vec::new(),
+            fallback_caches: Vec::new(),
+        }
+    }
+}
+
 struct SubscriberState {
     store: Arc<ListStore>,
+    connector: Connector,
+    fallback_caches: Vec<AuthorityAddress>,
     /// Set if this node is a relay, which downloads from the authorities and not from caches.
     relay_identity: Option<Identity>,
     preferred_caches: Mutex<Vec<Identity>>,
@@ -68,39 +94,38 @@ impl Subscriber {
         settings: DirectorySettings,
         data_directory: Option<Arc<DataDirectory>>,
     ) -> Result<Self, DirectoryError> {
-        Self::start_with_caches(settings, data_directory, Vec::new(), Vec::new())
+        Self::start_with_sources(settings, data_directory, DownloadSources::default())
     }
 
-    /// Like [`Self::start`], with [`Self::prefer_caches`] and [`Self::exclude_caches`] in effect
-    /// from the first download.
-    pub fn start_with_caches(
+    /// Like [`Self::start`], for a client that restricts its connections.
+    pub fn start_with_sources(
         settings: DirectorySettings,
         data_directory: Option<Arc<DataDirectory>>,
-        guards: Vec<Identity>,
-        excluded_relays: Vec<Identity>,
+        sources: DownloadSources,
     ) -> Result<Self, DirectoryError> {
         let store = ListStore::open(settings, None, data_directory)?;
-        Ok(Self::spawn_task(store, None, guards, excluded_relays))
+        Ok(Self::spawn_task(store, None, sources))
     }
 
     pub(crate) fn start_with_store(
         store: Arc<ListStore>,
         relay_identity: Option<Identity>,
     ) -> Self {
-        Self::spawn_task(store, relay_identity, Vec::new(), Vec::new())
+        Self::spawn_task(store, relay_identity, DownloadSources::default())
     }
 
     fn spawn_task(
         store: Arc<ListStore>,
         relay_identity: Option<Identity>,
-        preferred_caches: Vec<Identity>,
-        excluded_caches: Vec<Identity>,
+        sources: DownloadSources,
     ) -> Self {
         let state = Arc::new(SubscriberState {
             store,
             relay_identity,
-            preferred_caches: Mutex::new(preferred_caches),
-            excluded_caches: Mutex::new(excluded_caches),
+            connector: sources.connector,
+            fallback_caches: sources.fallback_caches,
+            preferred_caches: Mutex::new(sources.guards),
+            excluded_caches: Mutex::new(sources.excluded_relays),
             hosting_delay_seconds: Mutex::default(),
             last_round_time: Mutex::default(),
             overdue_round: Notify::new(),
@@ -202,6 +227,12 @@ impl SubscriberState {
         self.last_round_time
             .lock()
             .is_some_and(|time| get_unix_time().abs_diff(time) <= max_age)
+    }
+
+    /// Returns the view of the stored lists, even if they have expired.
+    fn create_stored_view(&self) -> NetworkView {
+        let (lists, settings) = (self.store.get_lists(), self.store.get_settings());
+        NetworkView::from_lists(&Vec::from_iter(&*lists), settings.get_majority(), &settings)
     }
 
     fn may_ask_authorities(&self) -> bool {

@@ -20,8 +20,7 @@ use tokio::{
 
 pub use self::stream::TlsStream;
 use crate::{
-    connection_refusal::decode_refusal, linux_socket::restore_host_congestion_control,
-    tcp_socket::create_socket,
+    access::Access, connection_refusal::decode_refusal, linux_socket::restore_host_congestion_control,
 };
 
 /// The head start of a TLS handshake over one at another address. It covers a busy relay's backlog,
@@ -32,6 +31,7 @@ pub const SECOND_HANDSHAKE_DELAY: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Connector {
     own_key: Arc<OptionalClientKey>,
+    access: Arc<Access>,
 }
 
 impl Connector {
@@ -39,7 +39,20 @@ impl Connector {
     pub fn new(own_key: Option<&IdentityKey>) -> Self {
         Self {
             own_key: Arc::new(OptionalClientKey::new(own_key)),
+            access: Arc::default(),
         }
+    }
+
+    /// Returns an anonymous connector whose connections obey `access`.
+    pub fn for_client(access: Access) -> Self {
+        Self {
+            access: Arc::new(access),
+            ..Self::new(None)
+        }
+    }
+
+    pub fn get_access(&self) -> &Access {
+        &self.access
     }
 
     /// Connects to `address`, and fails unless the server proves that it has the key of `identity`.
@@ -49,8 +62,21 @@ impl Connector {
         identity: Identity,
         service: Service,
     ) -> io::Result<TlsStream> {
-        let socket = create_socket(address)?.connect(address).await?;
-        self.connect_over(socket, identity, service).await
+        let socket = self.access.open_socket(address).await?;
+        (self.finish_connect(socket, address, identity, service)).await
+    }
+
+    /// Completes [`Self::connect`] for the `socket` that [`Access::open_socket`] gave for `address`.
+    pub async fn finish_connect(
+        &self,
+        socket: TcpStream,
+        address: SocketAddr,
+        identity: Identity,
+        service: Service,
+    ) -> io::Result<TlsStream> {
+        let result = self.connect_over(socket, identity, service).await;
+        self.access.record_result(address, result.as_ref().err());
+        result
     }
 
     /// Runs the handshake of [`Self::connect`] on a connected `socket`.

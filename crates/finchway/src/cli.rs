@@ -167,7 +167,13 @@ pub enum Command {
 #[derive(Debug, Subcommand)]
 pub enum NetworkCommand {
     /// Print the network file with the authorities that a node has adopted
-    Show(ConfigArgument),
+    Show {
+        #[command(flatten)]
+        config: ConfigArgument,
+        /// Add guards that the running node knows, from which clients with reachable_ports start
+        #[arg(long)]
+        caches: bool,
+    },
     /// Sign a network file as the successor of the present one, with an authority's key
     ///
     /// Edit the authorities in a copy of the network file, and have a majority of the present
@@ -243,8 +249,8 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Reload(daemon) => request_reload(&daemon.find_config_path()?)?,
         Command::Upgrade(arguments) => print_result(&request_upgrade(arguments)?)?,
         Command::CheckHandover(arguments) => print_result(check_handover(arguments)?)?,
-        Command::Network(NetworkCommand::Show(config)) => {
-            print_result(&format_network_file(&config.path)?)?
+        Command::Network(NetworkCommand::Show { config, caches }) => {
+            print_result(&format_network_file(&config.path, caches)?)?
         }
         Command::Network(NetworkCommand::Sign { config, file }) => {
             print_result(&sign_network_file(&config.path, &file)?)?

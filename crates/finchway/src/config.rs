@@ -3,6 +3,7 @@
 //! A file is flat, and is parsed once per section: the common keys, the data path's and those of one
 //! kind of daemon. `#[serde(flatten)]` would do it in one pass, but loses the line of an error.
 
+mod access;
 mod kinds;
 mod paths;
 mod relay_names;

@@ -6,26 +6,46 @@ use anyhow::{Context, Result, ensure};
 use atomic_write_file::AtomicWriteFile;
 use finchway_config::NetworkFile;
 use finchway_directory::{
-    AuthorityAddress, DirectorySettings, Successor, is_private_address, load_current_settings,
+    AuthorityAddress, DirectorySettings, RelaySummary, Role, Successor, is_private_address, load_current_settings,
     load_shared_authorities,
 };
 use finchway_storage::{load_identity_key, load_state, store_state};
 
 use crate::{
     config::read_directory_settings,
-    status::{StatusDetails, fetch_report},
+    status::{StatusDetails, fetch_relays, fetch_report},
 };
 
 /// Holds the last successor that this authority has signed.
 const SIGNED_FILE_NAME: &str = "signed-successor.json";
 const SIGNED_FILE_VERSION: u32 = 1;
 
-pub fn format_network_file(config_path: &Path) -> Result<String> {
+/// Enough for some to remain after a year, in a file of under 10 kB.
+const MAX_FALLBACK_CACHE_COUNT: usize = 64;
+
+pub fn format_network_file(config_path: &Path, has_caches: bool) -> Result<String> {
     let (data_directory, settings) = read_directory_settings(config_path)?;
-    Ok(NetworkFile::format_settings(load_current_settings(
-        settings,
-        &data_directory,
-    )?))
+    let settings = load_current_settings(settings, &data_directory)?;
+    let relays = match has_caches {
+        true => fetch_relays(&data_directory)?,
+        false => Vec::new(),
+    };
+    Ok(NetworkFile::format_with_caches(settings, select_caches(relays)))
+}
+
+/// Prefers the ports that most firewalls pass, and then the order of `relays`.
+fn select_caches(mut relays: Vec<RelaySummary>) -> Vec<AuthorityAddress> {
+    relays.retain(|relay| relay.roles.contains(&Role::Guard));
+    relays.sort_by_key(|relay| !relay.is_guard_eligible);
+    let mut caches = Vec::from_iter(relays.iter().flat_map(|relay| {
+        (relay.addresses.iter()).map(|&address| AuthorityAddress {
+            address,
+            identity: relay.identity,
+        })
+    }));
+    caches.sort_by_key(|cache| !matches!(cache.address.port(), 80 | 443));
+    caches.truncate(MAX_FALLBACK_CACHE_COUNT);
+    caches
 }
 
 /// Adds the signature of the authority of `config_path` to `path`, and returns the next step.

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use self::interval::Interval;
 pub use self::{
     metrics::DaemonMetrics,
-    relays::format_relays,
+    relays::{fetch_relays, format_relays},
     selector::{ClientSelector, DaemonSelector, is_daemon_running},
     server::{DescriptorReserve, Response, StatusServer},
     socket::{

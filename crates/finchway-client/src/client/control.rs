@@ -6,7 +6,7 @@ use finchway_directory::RelaySummary;
 use finchway_protocol::identity::Identity;
 use finchway_storage::DataDirectory;
 
-use super::{ClientCore, ClientError, start_subscriber};
+use super::{ClientCore, ClientError, start_connector, start_subscriber};
 use crate::{
     driver::{CircuitLabel, Driver},
     guard_file::load_guards,
@@ -87,11 +87,12 @@ impl ClientCore {
         data_directory: Arc<DataDirectory>,
     ) -> Result<Vec<RelaySummary>, ClientError> {
         let pool = Pool::new(
-            settings.paths.clone(),
+            settings.paths.to_effective(),
             load_guards(&data_directory)?,
             Driver::read_clock(),
         );
-        let subscriber = start_subscriber(settings, data_directory, &pool)?;
+        let connector = start_connector(settings, &data_directory)?;
+let subscriber = start_subscriber(settings, data_directory, &pool, connector)?;
         let mut views = subscriber.watch_view();
         while !(subscriber.get_view().is_usable() && subscriber.is_current()) {
             views

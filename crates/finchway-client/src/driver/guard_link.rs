@@ -8,8 +8,8 @@ use finchway_protocol::{
 };
 use finchway_transport::{
     Link,
+    access::AccessSettings,
     connection_refusal::ConnectionRefusal,
-    tcp_socket::create_socket,
     tls::{Connector, SECOND_HANDSHAKE_DELAY, Service, TlsStream},
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
@@ -35,6 +35,9 @@ const SHORT_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const ADDRESS_DELAY: Duration = Duration::from_millis(150);
 /// While no stream waits, the interval between attempts grows with the downtime up to this.
 const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(60);
+/// An attempt through a proxy or transport has further handshakes, and occupies it beyond our
+/// timeout. So short attempts last this many times as long, and all are as much rarer.
+const INDIRECT_DELAY_FACTOR: u32 = 4;
 const RECONNECT_MARGIN: Duration = Duration::from_millis(60);
 /// Limits the rate of connections to a guard that closes each one at once.
 const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
@@ -96,7 +99,9 @@ impl GuardTask {
             stall_timeout = stall_timeout.min(4 * tls_duration + RECONNECT_MARGIN);
             start_time = Some(time + MIN_RECONNECT_INTERVAL);
         }
-        let mut routes = (self.services.network_monitor).monitor_routes(&self.guard.addresses);
+        let hosts = (self.list_addresses().into_iter())
+            .map(|address| self.get_access().get_next_host(address));
+        let mut routes = (self.services.network_monitor).monitor_routes(&Vec::from_iter(hosts));
         let connect = async {
             if let Some(start_time) = start_time {
                 sleep_until(start_time).await;
@@ -150,12 +155,15 @@ impl GuardTask {
             data_path,
             ..
         } = &self.services;
-        let mut attempt_count = 0;
+        let (addresses, mut attempt_count) = (&self.list_addresses(), 0);
+        if addresses.is_empty() {
+            self.report_down(&io::Error::other("reachable_ports or bridges forbids it"));
+            return std::future::pending().await;
+        }
         loop {
-            let socket = self.connect_socket(&mut attempt_count).await;
+            let socket = self.connect_socket(addresses, &mut attempt_count).await;
             let handshake = async {
-                let (identity, addresses) = (self.guard.identity, &self.guard.addresses);
-                let race = race_handshakes(connector, socket, identity, addresses);
+                let race = race_handshakes(connector, socket, self.guard.identity, addresses);
                 let (stream, tls_duration) = timeout(HANDSHAKE_TIMEOUT, race).await??;
                 io::Result::Ok(Connection {
                     local_address: stream.get_socket().local_addr()?,
@@ -177,18 +185,35 @@ impl GuardTask {
         }
     }
 
-    /// Tries the guard's addresses in turn, and lets the attempts overlap.
-    async fn connect_socket(&self, attempt_count: &mut u32) -> TcpStream {
-        let addresses = &self.guard.addresses;
+    fn get_access(&self) -> &AccessSettings {
+        self.services.connector.get_access().get_settings()
+    }
+
+    /// Returns the guard's permitted addresses, or those of its bridges.
+    fn list_addresses(&self) -> Vec<SocketAddr> {
+        (self.get_access()).list_addresses(&self.guard.identity, &self.guard.addresses)
+    }
+
+    fn scale_delay(&self, delay: Duration) -> Duration {
+        match self.get_access().is_indirect() {
+            true => INDIRECT_DELAY_FACTOR * delay,
+            false => delay,
+        }
+    }
+
+    /// Tries `addresses` in turn, and lets the attempts overlap.
+    async fn connect_socket(&self, addresses: &[SocketAddr], attempt_count: &mut u32) -> (TcpStream, SocketAddr) {
+        let connector = &self.services.connector;
         let mut long_attempt_deadlines = vec![Instant::now(); addresses.len()];
         let mut attempts = FuturesUnordered::new();
         loop {
             let (now, index) = (Instant::now(), *attempt_count as usize % addresses.len());
             if long_attempt_deadlines[index] <= now {
                 long_attempt_deadlines[index] = now + HANDSHAKE_TIMEOUT;
-                attempts.push(connect_address(addresses[index], HANDSHAKE_TIMEOUT));
+                attempts.push(connect_address(connector, addresses[index], HANDSHAKE_TIMEOUT));
             } else if matches!(*self.status.borrow(), LinkStatus::Failed) {
-                attempts.push(connect_address(addresses[index], SHORT_ATTEMPT_TIMEOUT));
+                let time_limit = self.scale_delay(SHORT_ATTEMPT_TIMEOUT);
+attempts.push(connect_address(connector, addresses[index], time_limit));
             }
             *attempt_count += 1;
             let is_last_address = index + 1 == addresses.len();
@@ -217,7 +242,7 @@ impl GuardTask {
     }
 
     async fn wait_for_next_attempt(&self, backoff: Duration) {
-        let mut is_urgent = self.is_urgent.clone();
+        let (backoff, mut is_urgent) = (self.scale_delay(backoff), self.is_urgent.clone());
         let interval = match *is_urgent.borrow_and_update() {
             true => backoff,
             false => (self.start_time.elapsed() / 16).clamp(backoff, MAX_ATTEMPT_INTERVAL),
@@ -250,15 +275,15 @@ impl GuardTask {
 /// Only a failure on `socket` counts, because the client may have no route to the other address.
 async fn race_handshakes(
     connector: &Connector,
-    socket: TcpStream,
+    socket: (TcpStream, SocketAddr),
     identity: Identity,
     addresses: &[SocketAddr],
 ) -> io::Result<(TlsStream, Duration)> {
-    let first_address = socket.peer_addr()?;
-    let run_handshake = |socket| async move {
+    let first_address = socket.1;
+    let run_handshake = |(socket, address)| async move {
         let start_time = Instant::now();
         let stream = connector
-            .connect_over(socket, identity, Service::Link)
+            .finish_connect(socket, address, identity, Service::Link)
             .await?;
         Ok((stream, start_time.elapsed()))
     };
@@ -267,7 +292,7 @@ async fn race_handshakes(
             .iter()
             .find(|address| **address != first_address)?;
         sleep(SECOND_HANDSHAKE_DELAY).await;
-        let socket = connect_address(address, HANDSHAKE_TIMEOUT).await.ok()?;
+        let socket = connect_address(connector, address, HANDSHAKE_TIMEOUT).await.ok()?;
         run_handshake(socket).await.ok()
     };
     tokio::select! {
@@ -277,8 +302,10 @@ async fn race_handshakes(
     }
 }
 
-async fn connect_address(address: SocketAddr, time_limit: Duration) -> io::Result<TcpStream> {
-    timeout(time_limit, create_socket(address)?.connect(address)).await?
+/// Also returns `address`, which differs from the socket's peer behind a proxy.
+async fn connect_address(connector: &Connector, address: SocketAddr, time_limit: Duration) -> io::Result<(TcpStream, SocketAddr)> {
+    let socket = timeout(time_limit, connector.get_access().open_socket(address)).await??;
+    Ok((socket, address))
 }
 
 #[cfg(test)]
@@ -305,7 +332,7 @@ mod tests {
             sleep(delay).await;
             Acceptor::new(&key).accept(socket).await
         };
-        let race = race_handshakes(&connector, socket, key.get_identity(), &addresses);
+        let race = race_handshakes(&connector, (socket, addresses[0]), key.get_identity(), &addresses);
         let results = async { tokio::try_join!(race, serve_handshake) };
         let results = timeout(HANDSHAKE_TIMEOUT, results).await;
         let ((stream, _), _) = results.expect("no handshake has completed").unwrap();

@@ -171,6 +171,7 @@ impl GuardSample {
             let record = view.get_relay(&member.identity);
             member.is_primary = primaries.len() < PRIMARY_COUNT
                 && !relays.settings.excluded_relays.contains(&member.identity)
+                && !relays.is_unreachable(&member.identity)
                 && record.is_none_or(|relay| is_independent(&primaries, relay));
             primaries.extend(member.is_primary.then_some(member.identity));
         }

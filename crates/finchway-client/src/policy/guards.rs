@@ -61,8 +61,11 @@ impl Guards {
         }
     }
 
-    /// Returns the sample if it has changed.
+    /// Returns the sample if it has changed. With bridges it is kept for a later start without them.
     pub fn update_sample(&mut self, relays: &Relays) -> Option<GuardSample> {
+        if !relays.settings.access.bridges.is_empty() {
+            return None;
+        }
         let previous_sample = self.sample.clone();
         self.sample.update_members(relays);
         (self.sample != previous_sample).then(|| self.sample.clone())
@@ -214,6 +217,7 @@ impl Guards {
                 guards.push(guard);
             }
         }
+        guards.retain(|guard| !relays.is_unreachable(guard));
         let get_state = |guard| match self.get_link_state(&guard) {
             None => GuardState::Unused,
             Some(LinkState::Connecting | LinkState::Reconnecting) => GuardState::Connecting,

@@ -81,6 +81,16 @@ impl Relays {
     fn is_forbidden(&self, identity: &Identity, role: Role) -> bool {
         self.settings.excluded_relays.contains(identity)
             || self.withdrawn_relays[role as usize].contains(identity)
+            || role == Role::Guard && self.is_unreachable(identity)
+    }
+
+    /// Returns whether `bridges` or `reachable_ports` forbids every connection to `guard`.
+    pub fn is_unreachable(&self, guard: &Identity) -> bool {
+        let access = &self.settings.access;
+        match self.view.get_relay(guard) {
+            Some(relay) => !access.permits_node(guard, &relay.addresses),
+            None => !access.bridges.is_empty() && !access.permits_node(guard, &[]),
+        }
     }
 
     /// Configured guards are a preference, not a restriction.

@@ -9,12 +9,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_transport::tls::Connector;
 use rand::seq::SliceRandom;
 
 use super::{SubscriberState, clock::NetworkClock};
 use crate::{
-    NetworkView,
     dialer::Dialer,
     list::MAX_RELAYS,
     message::{Connection, EXCHANGE_TIMEOUT, limit_time},
@@ -26,7 +24,7 @@ use crate::{
 /// The kind of error of a round in which a server answered that it has not caught up.
 pub const STARTING_KIND: io::ErrorKind = io::ErrorKind::WouldBlock;
 /// The caches that a node without preferred ones asks in one round.
-const CACHE_COUNT: usize = 4;
+pub(super) const CACHE_COUNT: usize = 4;
 /// The authorities that a client asks in one round. Each has the lists of all.
 const CLIENT_AUTHORITY_COUNT: usize = 2;
 /// After this time a round skips its remaining caches, which may all be slow on purpose.
@@ -75,15 +73,20 @@ impl<'a> Rounds<'a> {
         let mut accepts_referral = prefers_caches
             && store.get_view().get_relay_count() == 0
             && self.state.preferred_caches.lock().is_empty();
-        let mut dialer =
-            Dialer::new(&Connector::new(None), self.order_servers()).count_traffic_in(store);
+        let servers = self.order_servers();
+        if servers.is_empty() {
+            self.state.check_first_server()?;
+        }
+        let mut dialer = Dialer::new(&self.state.connector, servers).count_traffic_in(store);
         let is_authority =
             |server: &ServerAddress| store.get_settings().is_authority(&server.identity);
         // The dialer would otherwise try an authority beside a guard that is merely slow.
         let mut fallback_servers = VecDeque::new();
         let has_guards = !self.state.preferred_caches.lock().is_empty();
         if self.state.relay_identity.is_none() && has_guards {
-            (fallback_servers, dialer.servers) = dialer.servers.drain(..).partition(is_authority);
+            let guards = self.state.preferred_caches.lock();
+            (dialer.servers, fallback_servers) = (dialer.servers.drain(..))
+                .partition(|server| guards.contains(&server.identity) && !is_authority(server));
         }
         let (mut answer_count, mut clock_offsets, mut last_failure) = (0, Vec::new(), Ok(()));
         while !self.is_round_complete(answer_count) {
@@ -129,7 +132,7 @@ impl<'a> Rounds<'a> {
                 Ok((server, Download::Starting { .. })) => {
                     let message = format!(
                         "{} is starting, and waits for relays or for a majority of the authorities",
-                        server.address
+                        self.state.get_access().describe_address(server.address)
                     );
                     last_failure = Err(io::Error::new(STARTING_KIND, message));
                 }
@@ -261,7 +264,10 @@ impl<'a> Rounds<'a> {
 
     fn remove_excluded(&self, mut caches: Vec<ServerAddress>) -> Vec<ServerAddress> {
         let excluded_caches = self.state.excluded_caches.lock();
-        caches.retain(|cache| !excluded_caches.contains(&cache.identity));
+        caches.retain(|cache| {
+            !excluded_caches.contains(&cache.identity)
+                && self.state.get_access().permits_address(cache.address)
+        });
         caches
     }
 
@@ -275,25 +281,25 @@ impl<'a> Rounds<'a> {
             (true, 0) => self.referred_caches.clone(),
             (true, _) => view.choose_caches(Vec::new(), CACHE_COUNT),
             // Expired lists still have the guards' addresses.
-            (false, 0) => {
-                let (lists, settings) = (store.get_lists(), store.get_settings());
-                NetworkView::from_lists(
-                    &Vec::from_iter(&*lists),
-                    settings.get_majority(),
-                    &settings,
-                )
-                .choose_caches(preferred_caches, 0)
-            }
+            (false, 0) => (self.state.create_stored_view()).choose_caches(preferred_caches, 0),
             (false, _) => view.choose_caches(preferred_caches, 0),
         }
     }
 
     fn order_servers(&self) -> Vec<ServerAddress> {
-        let (settings, caches) = (
-            self.state.store.get_settings(),
-            self.remove_excluded(self.choose_caches()),
-        );
+        let (settings, access) = (self.state.store.get_settings(), self.state.get_access());
+        if !access.bridges.is_empty() {
+            return self.state.list_bridges();
+        }
+        let mut caches = self.remove_excluded(self.choose_caches());
+        let substitutes = self.state.draw_substitute_caches(caches.is_empty());
+        caches.extend(self.remove_excluded(substitutes));
+        let list_addresses = |identity| {
+            let servers = settings.find_addresses(identity).into_iter();
+            servers.filter(|server| access.permits_address(server.address))
+        };
         let mut identities = settings.get_identities();
+        identities.retain(|identity| list_addresses(*identity).next().is_some());
         identities.shuffle(&mut rand::rng());
         let is_client = self.state.relay_identity.is_none();
         if !self.state.may_ask_authorities() {
@@ -303,7 +309,7 @@ impl<'a> Rounds<'a> {
         }
         let authorities = identities
             .into_iter()
-            .flat_map(|identity| settings.find_addresses(identity));
+            .flat_map(list_addresses);
         if is_client {
             caches.into_iter().chain(authorities).collect()
         } else {

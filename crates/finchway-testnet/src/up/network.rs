@@ -162,9 +162,9 @@ impl Network {
     /// Sets the keys that name other nodes, which is possible only once all of them have identities.
     fn configure_peers(&mut self) {
         let manifest = self.create_manifest();
-        let authorities: Vec<_> = (manifest.authorities.iter())
-            .map(|entry| json!({ "address": entry.address, "identity": entry.identity }))
-            .collect();
+        let [authorities, relays] = [&manifest.authorities, &manifest.relays].map(|entries| {
+            Vec::from_iter((entries.iter()).map(|entry| json!({ "address": entry.address, "identity": entry.identity })))
+        });
         let endpoints: Vec<_> = (manifest.endpoints.iter())
             .map(|entry| {
                 json!({
@@ -185,6 +185,9 @@ impl Network {
                 NodeKind::Endpoint => node.set_key("authorized_clients", &clients),
                 _ => node.set_key("authorities", &authorities),
             };
+            if node.kind == NodeKind::Client {
+                node.set_key("fallback_caches", &relays);
+            }
             if node.kind == NodeKind::Client && !endpoints.is_empty() {
                 node.set_key("endpoints", &endpoints);
             }

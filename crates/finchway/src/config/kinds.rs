@@ -1,17 +1,18 @@
 //! The keys that are particular to each kind of daemon.
 
 use std::{
+    collections::BTreeMap,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     path::PathBuf,
 };
 
-use finchway_client::{ClientSettings, EndpointAddress, Isolation, PathSettings};
+use finchway_client::{AccessSettings, ClientSettings, EndpointAddress, Isolation, PathSettings};
 use finchway_config::{
-    Address, AddressList, ConfigError, NodeKind, Rate, RemoteAddress, Size, TimeSpan, check_ports,
-    locate_invalid_setting,
+    Address, AddressList, ConfigError, ConfigFile, NetworkFile, NodeKind, Rate, RemoteAddress, Size, TimeSpan, check_ports,
+    deserialize_authorities, locate_invalid_setting,
 };
 use finchway_directory::{
-    AuthoritySettings, DEFAULT_CAPACITY_TEST_INTERVAL, ExitPolicy, FamilySecret, Membership,
+    AuthorityAddress, AuthoritySettings, DEFAULT_CAPACITY_TEST_INTERVAL, ExitPolicy, FamilySecret, Membership,
     RelayDetails, RelaySet, Roles,
 };
 use finchway_protocol::{identity::Identity, message::HopAddress};
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use super::{
     Config, KindConfig, RelayLists, RelayReference,
+    access::{BridgeList, ProxyUrl},
     sections::check_minimum,
     services::{ServiceEntry, check_services},
     warn_unless_loopback,
@@ -137,6 +139,31 @@ pub struct ClientConfig {
     control_socket: Option<PathBuf>,
     #[serde(default)]
     onion_alias: bool,
+    reachable_ports: Option<Vec<u16>>,
+    #[serde(default, deserialize_with = "deserialize_authorities")]
+    fallback_caches: Vec<AuthorityAddress>,
+    upstream_proxy: Option<ProxyUrl>,
+    #[serde(default)]
+    bridges: BridgeList,
+    #[serde(default)]
+    transport_programs: BTreeMap<String, Vec<String>>,
+}
+
+impl ClientConfig {
+    fn create_access_settings(&self, file: &ConfigFile) -> Result<AccessSettings, ConfigError> {
+        if self.reachable_ports.as_ref().is_some_and(Vec::is_empty) {
+            return Err(file.reject_key("reachable_ports", "is empty; remove it to allow all ports"));
+        }
+        let access = AccessSettings {
+            reachable_ports: self.reachable_ports.clone().unwrap_or_default(),
+            upstream_proxy: self.upstream_proxy.as_ref().map(|url| url.0.clone()),
+            bridges: self.bridges.0.clone(),
+            transport_programs: self.transport_programs.clone(),
+        };
+        check_ports(file, "reachable_ports", access.reachable_ports.clone())?;
+        (access.validate()).map_err(|error| file.reject_key(error.key, error.cause))?;
+        Ok(access)
+    }
 }
 
 #[derive(Deserialize, Serialize)]
@@ -196,10 +223,20 @@ impl KindConfig for ClientConfig {
         );
         let mut paths = PathSettings {
             isolation: client.isolation,
+            access: client.create_access_settings(file)?,
             ..Default::default()
         };
         locate_invalid_setting(file, relays.apply_to(&mut paths, |_| None))?;
+        let bridge_guards = paths.access.list_bridge_guards();
+        if let Some(guard) = (bridge_guards.iter()).find(|guard| paths.excluded_relays.contains(guard)) {
+            return Err(file.reject_key("excluded_relays", format!("{guard} is the guard of a bridge")));
+        }
+        let mut fallback_caches = client.fallback_caches.clone();
+        if let Some(path) = &config.common.network_file {
+            fallback_caches.extend(NetworkFile::load_fallback_caches(path)?);
+        }
         let core = ClientSettings {
+            fallback_caches,
             directory: config.common.create_directory_settings(file)?,
             paths,
             endpoints,
@@ -224,6 +261,9 @@ impl KindConfig for ClientConfig {
     }
 
     fn log_warnings(&self) {
+        if !self.bridges.0.is_empty() && !self.guards.is_empty() {
+            tracing::warn!("guards has no effect, because each of bridges has its own guard");
+        }
         for &address in &self.socks_listen.0 {
             warn_unless_loopback(
                 "socks_listen",

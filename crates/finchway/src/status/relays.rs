@@ -20,11 +20,17 @@ const HEADER: [&str; 8] = [
     "Contact",
 ];
 
-pub fn format_relays(data_directory: &Path, is_json: bool) -> Result<String> {
+/// Returns the relays by falling weight.
+pub fn fetch_relays(data_directory: &Path) -> Result<Vec<RelaySummary>> {
     let relays: Option<Vec<RelaySummary>> = fetch_response(data_directory, Request::Relays)?;
     let mut relays =
         relays.context("an endpoint has no directory; ask a client, a relay or an authority")?;
     relays.sort_by_key(|relay| Reverse(relay.weight_bytes_per_second));
+    Ok(relays)
+}
+
+pub fn format_relays(data_directory: &Path, is_json: bool) -> Result<String> {
+    let relays = fetch_relays(data_directory)?;
     if is_json {
         return Ok(serde_json::to_string_pretty(&relays)?);
     }

@@ -284,6 +284,19 @@ fn append_client_rows(rows: &mut Vec<Row>, status: &ClientDaemonStatus) {
             Vec::from_iter(status.socks_addresses.iter().map(ToString::to_string)).join(", ")
         ),
     ));
+    for intermediary in &client.intermediaries {
+        let state = match (&intermediary.problem, intermediary.has_connected) {
+            (Some(problem), _) => problem,
+            (None, true) => "works",
+            (None, false) => "no connection yet",
+        };
+        let text = format!("{}, {}: {state}", intermediary.name, intermediary.description);
+        rows.push(Row::new("Connects through", text).warn_if(intermediary.problem.is_some()));
+    }
+    if !client.reachable_ports.is_empty() {
+        let ports = client.reachable_ports.iter().map(u16::to_string);
+        rows.push(Row::new("Reachable ports", join_items(ports)));
+    }
     let guards = client
         .guards
         .iter()

@@ -46,6 +46,7 @@ pub fn create_client_settings(testnet: &Testnet) -> ClientSettings {
         });
     ClientSettings {
         directory: DirectorySettings::new(authorities.collect(), true),
+        fallback_caches: Vec::new(),
         paths: Default::default(),
         endpoints: endpoints.collect(),
         data_path: Default::default(),
