@@ -19,7 +19,12 @@ use finchway_config::ConfigError;
 use finchway_directory::{DirectoryError, DirectoryHandle, DownloadSources, Subscriber};
 use finchway_protocol::identity::{Identity, IdentityKey};
 use finchway_storage::{DataDirectory, StorageError};
-use finchway_transport::{DataPath, access::{Access, AccessError}, source_address::NetworkMonitor, tls::Connector};
+use finchway_transport::{
+    DataPath,
+    access::{Access, AccessError},
+    source_address::NetworkMonitor,
+    tls::Connector,
+};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::{sync::broadcast, time::timeout};
@@ -106,7 +111,12 @@ impl ClientCore {
         let connector = start_connector(settings, &data_directory)?;
         let services = ClientServices {
             data_path: DataPath::start(&settings.data_path).map_err(ClientError::Io)?,
-            subscriber: start_subscriber(settings, data_directory.clone(), &pool, connector.clone())?,
+            subscriber: start_subscriber(
+                settings,
+                data_directory.clone(),
+                &pool,
+                connector.clone(),
+            )?,
             connector,
             network_monitor: NetworkMonitor::start(),
             awake_count: Arc::default(),
@@ -167,7 +177,7 @@ impl ClientCore {
             identity: *identity,
             guards: pool.list_guards(),
             intermediaries: access.list_statuses(),
-reachable_ports: access.get_settings().reachable_ports.clone(),
+            reachable_ports: access.get_settings().reachable_ports.clone(),
             circuits: pool.list_circuits(now),
             problem: pool
                 .get_blocking_error()
@@ -280,7 +290,10 @@ reachable_ports: access.get_settings().reachable_ports.clone(),
     }
 }
 
-fn start_connector(settings: &ClientSettings, data_directory: &DataDirectory) -> Result<Connector, ClientError> {
+fn start_connector(
+    settings: &ClientSettings,
+    data_directory: &DataDirectory,
+) -> Result<Connector, ClientError> {
     settings.paths.access.validate()?;
     let access = Access::start(settings.paths.access.clone(), data_directory.get_path());
     Ok(Connector::for_client(access.map_err(ClientError::Io)?))

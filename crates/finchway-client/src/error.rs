@@ -21,7 +21,9 @@ fn describe_candidates(role: HopRole) -> &'static str {
 pub enum StreamError {
     #[error("the client has no directory")]
     NoDirectory,
-    #[error("the directory lists no guard that `excluded_relays`, `reachable_ports` and `bridges` allow")]
+    #[error(
+        "the directory lists no guard that `excluded_relays`, `reachable_ports` and `bridges` allow"
+    )]
     NoGuard,
     #[error("the directory lists no exit, or none that `exits` and `excluded_relays` allow")]
     NoExit,

@@ -43,7 +43,9 @@ pub use finchway_protocol::{
     message::HopAddress,
 };
 pub use finchway_storage::{DataDirectory, StorageError};
-pub use finchway_transport::access::{AccessError, AccessSettings, Bridge, IntermediaryStatus, UpstreamProxy};
+pub use finchway_transport::access::{
+    AccessError, AccessSettings, Bridge, IntermediaryStatus, UpstreamProxy,
+};
 pub use hidden::{Service, ServiceError, ServiceOptions, ServiceStatus};
 pub use options::{IsolationToken, NameAccess, StreamOptions};
 pub use pool::StreamId;

@@ -28,7 +28,11 @@ pub struct NetworkFile {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub signatures: Vec<AuthoritySignature>,
     /// Not signed: a cache can only withhold lists.
-    #[serde(default, deserialize_with = "deserialize_authorities", skip_serializing_if = "Vec::is_empty")]
+    #[serde(
+        default,
+        deserialize_with = "deserialize_authorities",
+        skip_serializing_if = "Vec::is_empty"
+    )]
     fallback_caches: Vec<AuthorityAddress>,
 }
 
@@ -102,7 +106,10 @@ impl NetworkFile {
         Self::format_with_caches(settings, Vec::new())
     }
 
-    pub fn format_with_caches(settings: DirectorySettings, fallback_caches: Vec<AuthorityAddress>) -> String {
+    pub fn format_with_caches(
+        settings: DirectorySettings,
+        fallback_caches: Vec<AuthorityAddress>,
+    ) -> String {
         let (serial, predecessors, signatures) = settings
             .successor
             .map(|successor| {

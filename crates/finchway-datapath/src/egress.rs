@@ -1,6 +1,7 @@
 //! Decides how many bytes a socket may receive and when.
 
 mod delay_meter;
+mod indirect;
 mod kist;
 mod local_destination;
 mod round;
@@ -168,7 +169,9 @@ impl Egress {
     /// delay the ACK of a single segment by up to 200 ms, which would hide any shorter queue.
     pub fn request_ack(&mut self, index: usize, byte_count: usize) -> bool {
         let socket = get_socket(&mut self.sockets, index);
-        self.sample_bytes = self.uplink.claim_sample(byte_count, socket.id);
+        self.sample_bytes = (socket.is_timed)
+            .then(|| self.uplink.claim_sample(byte_count, socket.id))
+            .flatten();
         self.sample_bytes.is_some() && byte_count <= socket.window.get_sample().mss
     }
 
@@ -231,12 +234,17 @@ impl Egress {
         self.get_sample(index).min_rtt
     }
 
-    pub fn get_sample(&self, index: usize) -> &finchway_scheduler::TcpSample {
-        self.sockets[index]
-            .as_ref()
-            .expect(UNKNOWN_INDEX)
-            .window
-            .get_sample()
+    /// Returns the socket's latest sample. An indirect link's has the round trips of its whole path.
+    #[inline]
+    pub fn get_sample(&self, index: usize) -> finchway_scheduler::TcpSample {
+        let socket = self.sockets[index].as_ref().expect(UNKNOWN_INDEX);
+        let mut sample = *socket.window.get_sample();
+        if let Some(round_trips) =
+            (socket.delivery_window.as_ref()).and_then(|window| window.get_round_trips())
+        {
+            (sample.min_rtt, sample.smoothed_rtt) = round_trips;
+        }
+        sample
     }
 
     /// Returns the queueing delay in the round trips of all sockets, whatever its cause.
@@ -276,6 +284,10 @@ impl Egress {
         let allowed_bytes = socket
             .window
             .check_peer_rate(urgency, now)
+            .and_then(|allowed_bytes| match &mut socket.delivery_window {
+                Some(window) => Ok(window.check_write(urgency, now)?.min(allowed_bytes)),
+                None => Ok(allowed_bytes),
+            })
             .map_err(|retry_at| {
                 self.ticks_until = now + TICK_HOLD_DURATION;
                 Blocked {
@@ -316,6 +328,9 @@ impl Egress {
         let wire_bytes =
             byte_count + byte_count.div_ceil(socket.window.get_sample().mss) * PACKET_HEADER_BYTES;
         socket.window.record_write(byte_count, wire_bytes, now);
+        if let Some(window) = &mut socket.delivery_window {
+            window.record_write(byte_count, now);
+        }
         wire_bytes.saturating_sub(socket.acks.record_write(now) * PACKET_HEADER_BYTES)
     }
 }

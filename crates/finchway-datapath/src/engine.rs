@@ -17,6 +17,7 @@ mod context;
 mod eviction;
 mod forwarder;
 mod handover;
+mod indirect_links;
 #[cfg(any(test, feature = "testing"))]
 mod invariants;
 mod links;
@@ -55,8 +56,8 @@ use crate::{
     tls::{PlaintextBuffer, RecordLayer},
 };
 
-/// A write is rounded up to a whole frame.
-const WRITE_BUFFER_SIZE: usize = IO_BUFFER_SIZE + MAX_FRAME_SIZE;
+/// A write is rounded up to a whole frame, which two requests of one byte may follow.
+const WRITE_BUFFER_SIZE: usize = IO_BUFFER_SIZE + MAX_FRAME_SIZE + 2;
 
 /// The most that one socket is read, or written, before the others get their turn.
 const IO_BUFFER_SIZE: usize = 128 * 1024;

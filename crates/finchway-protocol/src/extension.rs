@@ -28,6 +28,8 @@ pub enum Extension {
     Readmit = 12,
     /// Of a circuit: [`TargetKind::Datagram`](crate::message::TargetKind::Datagram).
     Datagrams = 16,
+    /// Of a link: [`Frame::DeliveryRequest`](crate::frame::Frame::DeliveryRequest), and the answer to it.
+    Delivery = 28,
 }
 
 /// Who negotiates an extension.
@@ -42,7 +44,9 @@ pub enum ExtensionScope {
 impl Extension {
     pub fn get_scope(self) -> ExtensionScope {
         match self {
-            Self::Surplus | Self::Demote | Self::Deactivate | Self::Readmit => ExtensionScope::Link,
+            Self::Surplus | Self::Demote | Self::Deactivate | Self::Readmit | Self::Delivery => {
+                ExtensionScope::Link
+            }
             Self::MoveRequest | Self::HiddenServices | Self::Datagrams => ExtensionScope::Circuit,
         }
     }

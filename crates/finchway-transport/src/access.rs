@@ -105,10 +105,19 @@ impl AccessSettings {
 
     pub fn find_changed_key(&self, other: &Self) -> Option<&'static str> {
         let changes = [
-            ("reachable_ports", self.reachable_ports != other.reachable_ports),
-            ("upstream_proxy", self.upstream_proxy != other.upstream_proxy),
+            (
+                "reachable_ports",
+                self.reachable_ports != other.reachable_ports,
+            ),
+            (
+                "upstream_proxy",
+                self.upstream_proxy != other.upstream_proxy,
+            ),
             ("bridges", self.bridges != other.bridges),
-            ("transport_programs", self.transport_programs != other.transport_programs),
+            (
+                "transport_programs",
+                self.transport_programs != other.transport_programs,
+            ),
         ];
         (changes.into_iter()).find_map(|(key, is_changed)| is_changed.then_some(key))
     }

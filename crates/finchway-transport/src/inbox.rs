@@ -39,6 +39,7 @@ pub(crate) enum Request {
         acceptor: Option<Box<dyn CircuitAcceptor>>,
         reply: oneshot::Sender<io::Result<Link>>,
     },
+    MarkLinkIndirect(LinkKey),
     /// `reply` is dropped if the link is closed.
     CreateCircuit {
         link: LinkKey,

@@ -20,7 +20,8 @@ use tokio::{
 
 pub use self::stream::TlsStream;
 use crate::{
-    access::Access, connection_refusal::decode_refusal, linux_socket::restore_host_congestion_control,
+    access::Access, connection_refusal::decode_refusal,
+    linux_socket::restore_host_congestion_control,
 };
 
 /// The head start of a TLS handshake over one at another address. It covers a busy relay's backlog,

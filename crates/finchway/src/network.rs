@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use atomic_write_file::AtomicWriteFile;
 use finchway_config::NetworkFile;
 use finchway_directory::{
-    AuthorityAddress, DirectorySettings, RelaySummary, Role, Successor, is_private_address, load_current_settings,
-    load_shared_authorities,
+    AuthorityAddress, DirectorySettings, RelaySummary, Role, Successor, is_private_address,
+    load_current_settings, load_shared_authorities,
 };
 use finchway_storage::{load_identity_key, load_state, store_state};
 
@@ -30,7 +30,10 @@ pub fn format_network_file(config_path: &Path, has_caches: bool) -> Result<Strin
         true => fetch_relays(&data_directory)?,
         false => Vec::new(),
     };
-    Ok(NetworkFile::format_with_caches(settings, select_caches(relays)))
+    Ok(NetworkFile::format_with_caches(
+        settings,
+        select_caches(relays),
+    ))
 }
 
 /// Prefers the ports that most firewalls pass, and then the order of `relays`.

@@ -122,6 +122,9 @@ impl GuardTask {
                 local_address,
                 peer_address,
             }) => {
+                if self.get_access().is_indirect() {
+                    link.mark_indirect();
+                }
                 let status = LinkStatus::Established {
                     link: link.clone(),
                     time: Instant::now(),
@@ -202,7 +205,11 @@ impl GuardTask {
     }
 
     /// Tries `addresses` in turn, and lets the attempts overlap.
-    async fn connect_socket(&self, addresses: &[SocketAddr], attempt_count: &mut u32) -> (TcpStream, SocketAddr) {
+    async fn connect_socket(
+        &self,
+        addresses: &[SocketAddr],
+        attempt_count: &mut u32,
+    ) -> (TcpStream, SocketAddr) {
         let connector = &self.services.connector;
         let mut long_attempt_deadlines = vec![Instant::now(); addresses.len()];
         let mut attempts = FuturesUnordered::new();
@@ -210,10 +217,14 @@ impl GuardTask {
             let (now, index) = (Instant::now(), *attempt_count as usize % addresses.len());
             if long_attempt_deadlines[index] <= now {
                 long_attempt_deadlines[index] = now + HANDSHAKE_TIMEOUT;
-                attempts.push(connect_address(connector, addresses[index], HANDSHAKE_TIMEOUT));
+                attempts.push(connect_address(
+                    connector,
+                    addresses[index],
+                    HANDSHAKE_TIMEOUT,
+                ));
             } else if matches!(*self.status.borrow(), LinkStatus::Failed) {
                 let time_limit = self.scale_delay(SHORT_ATTEMPT_TIMEOUT);
-attempts.push(connect_address(connector, addresses[index], time_limit));
+                attempts.push(connect_address(connector, addresses[index], time_limit));
             }
             *attempt_count += 1;
             let is_last_address = index + 1 == addresses.len();
@@ -292,7 +303,9 @@ async fn race_handshakes(
             .iter()
             .find(|address| **address != first_address)?;
         sleep(SECOND_HANDSHAKE_DELAY).await;
-        let socket = connect_address(connector, address, HANDSHAKE_TIMEOUT).await.ok()?;
+        let socket = connect_address(connector, address, HANDSHAKE_TIMEOUT)
+            .await
+            .ok()?;
         run_handshake(socket).await.ok()
     };
     tokio::select! {
@@ -303,7 +316,11 @@ async fn race_handshakes(
 }
 
 /// Also returns `address`, which differs from the socket's peer behind a proxy.
-async fn connect_address(connector: &Connector, address: SocketAddr, time_limit: Duration) -> io::Result<(TcpStream, SocketAddr)> {
+async fn connect_address(
+    connector: &Connector,
+    address: SocketAddr,
+    time_limit: Duration,
+) -> io::Result<(TcpStream, SocketAddr)> {
     let socket = timeout(time_limit, connector.get_access().open_socket(address)).await??;
     Ok((socket, address))
 }
@@ -332,7 +349,12 @@ mod tests {
             sleep(delay).await;
             Acceptor::new(&key).accept(socket).await
         };
-        let race = race_handshakes(&connector, (socket, addresses[0]), key.get_identity(), &addresses);
+        let race = race_handshakes(
+            &connector,
+            (socket, addresses[0]),
+            key.get_identity(),
+            &addresses,
+        );
         let results = async { tokio::try_join!(race, serve_handshake) };
         let results = timeout(HANDSHAKE_TIMEOUT, results).await;
         let ((stream, _), _) = results.expect("no handshake has completed").unwrap();

@@ -7,8 +7,8 @@ use std::{
 };
 
 use finchway_scheduler::{
-    AckDelay, AckPredictor, CongestionControl, CongestionControlSelector, PathDelay, SchedulerKind,
-    SocketWindow, TailTimer, TimeoutRecovery, UNSENT_LOW_WATER_BYTES,
+    AckDelay, AckPredictor, CongestionControl, CongestionControlSelector, DeliveryWindow,
+    PathDelay, SchedulerKind, SocketWindow, TailTimer, TimeoutRecovery, UNSENT_LOW_WATER_BYTES,
 };
 
 use super::{PACKET_HEADER_BYTES, Uplink};
@@ -22,6 +22,10 @@ pub(super) struct GatedSocket {
     pub id: usize,
     stream: Socket,
     pub window: SocketWindow,
+    /// A proxy or bridge ends the connection. `delivery_window` follows if the peer supports it.
+    pub is_indirect: bool,
+    pub delivery_window: Option<Box<DeliveryWindow>>,
+    pub is_timed: bool,
     pub acks: AckPredictor,
     pub ack_delay: AckDelay,
     pub path_delay: PathDelay,
@@ -38,6 +42,9 @@ impl GatedSocket {
             id: uplink.allocate_socket_id(),
             window: SocketWindow::new(stream.read_tcp_info()?, now),
             stream,
+            is_indirect: false,
+            delivery_window: None,
+            is_timed: true,
             acks: AckPredictor::default(),
             ack_delay: AckDelay::new(Duration::ZERO, now),
             path_delay: PathDelay::new(now),

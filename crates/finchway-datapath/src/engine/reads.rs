@@ -114,6 +114,8 @@ impl Engine {
             Frame::Hello { .. }
             | Frame::Heartbeat { .. }
             | Frame::AckRequest
+            | Frame::DeliveryRequest
+            | Frame::Delivered
             | Frame::Rate { .. }
             | Frame::Create { .. } => {
                 unreachable!("the link handles these frames")
@@ -187,6 +189,8 @@ impl Engine {
                     );
                     self.context.unblock_socket(socket);
                 }
+                Frame::DeliveryRequest => self.answer_delivery_request(key),
+                Frame::Delivered => self.handle_delivery(key)?,
                 Frame::AckRequest => {
                     if !mem::replace(&mut is_ack_requested, true) {
                         self.links[key].send_pending_ack();

@@ -37,7 +37,8 @@ impl SubscriberState {
             let view = self.create_stored_view();
             let is_reachable =
                 |relay: &RelayRecord| access.permits_node(&relay.identity, &relay.addresses);
-            let relays = (0..CACHE_COUNT).filter_map(|_| view.choose_relay(Role::Guard, is_reachable));
+            let relays =
+                (0..CACHE_COUNT).filter_map(|_| view.choose_relay(Role::Guard, is_reachable));
             caches.extend(relays.flat_map(|relay| relay.iter_server_addresses()));
         }
         let fallback_caches = self.fallback_caches.iter().copied();

@@ -307,9 +307,7 @@ impl<'a> Rounds<'a> {
         } else if is_client {
             identities.truncate(CLIENT_AUTHORITY_COUNT);
         }
-        let authorities = identities
-            .into_iter()
-            .flat_map(list_addresses);
+        let authorities = identities.into_iter().flat_map(list_addresses);
         if is_client {
             caches.into_iter().chain(authorities).collect()
         } else {

@@ -73,6 +73,8 @@ fn frames_match_their_vectors() {
         (Frame::Demote { circuit_id }, "10 ac02"),
         (Frame::Deactivate { circuit_id }, "11 ac02"),
         (Frame::Readmit { circuit_id }, "18 ac02"),
+        (Frame::DeliveryRequest, "1c"),
+        (Frame::Delivered, "1d"),
         (
             Frame::TimeoutWarning {
                 circuit_id,

@@ -163,7 +163,10 @@ impl Network {
     fn configure_peers(&mut self) {
         let manifest = self.create_manifest();
         let [authorities, relays] = [&manifest.authorities, &manifest.relays].map(|entries| {
-            Vec::from_iter((entries.iter()).map(|entry| json!({ "address": entry.address, "identity": entry.identity })))
+            Vec::from_iter(
+                (entries.iter())
+                    .map(|entry| json!({ "address": entry.address, "identity": entry.identity })),
+            )
         });
         let endpoints: Vec<_> = (manifest.endpoints.iter())
             .map(|entry| {

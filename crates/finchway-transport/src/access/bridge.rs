@@ -82,9 +82,11 @@ impl Bridge {
         match words {
             [word, rest @ ..] if word.eq_ignore_ascii_case("Bridge") => words = rest,
             [word, ..] if word.eq_ignore_ascii_case("ClientTransportPlugin") => {
-                return Err("is a ClientTransportPlugin line; remove it, and name any other \
+                return Err(
+                    "is a ClientTransportPlugin line; remove it, and name any other \
                             program than obfs4proxy in transport_programs"
-                    .to_owned());
+                        .to_owned(),
+                );
             }
             _ => {}
         }
@@ -150,9 +152,11 @@ fn parse_address(text: &str) -> Result<SocketAddr, String> {
             Err("has a wildcard address, expected the bridge's public one".to_owned())
         }
         Ok(address) if address.port() != 0 => Ok(address),
-        _ => Err("has an invalid address, expected an IP address and port such as 192.0.2.7:443 \
+        _ => Err(
+            "has an invalid address, expected an IP address and port such as 192.0.2.7:443 \
                   or [2001:db8::7]:443; the lookup of a host name would bypass the bridge"
-            .to_owned()),
+                .to_owned(),
+        ),
     }
 }
 
@@ -247,7 +251,10 @@ mod tests {
         let tor_line = format!("obfs4 192.0.2.7:443 {} cert=CERT", "A".repeat(40));
         for (line, expected) in [
             (&tor_line[..], "leads to Tor"),
-            ("obfs4 192.0.2.7:443 cert=CERT iat-mode=0", "guard's identity"),
+            (
+                "obfs4 192.0.2.7:443 cert=CERT iat-mode=0",
+                "guard's identity",
+            ),
             ("obfs4 <IP ADDRESS>:<PORT> GUARD cert=CERT", "placeholder"),
             ("obfs4 bridge.test:443 GUARD cert=CERT", "host name"),
             ("obfs4 [::]:443 GUARD cert=CERT", "wildcard"),
@@ -258,7 +265,10 @@ mod tests {
             ("obfs4 192.0.2.7:443 GUARD cert=Secret…", "non-ASCII"),
             ("192.0.2.7:443 GUARD cert=CERT", "no transport"),
             ("cert=CERT 192.0.2.7:443 GUARD", "invalid transport"),
-            ("192.0.2.7:1 GUARD\nClientTransportPlugin a", "2 is a Client"),
+            (
+                "192.0.2.7:1 GUARD\nClientTransportPlugin a",
+                "2 is a Client",
+            ),
             ("# Secret", "no bridge line"),
         ] {
             let message = Bridge::parse_lines(&expand_line(line)).unwrap_err();

@@ -72,7 +72,9 @@ impl FromStr for UpstreamProxy {
         let protocol = match scheme.to_ascii_lowercase().as_str() {
             "http" => Protocol::Http,
             "socks5" | "socks5h" => Protocol::Socks5,
-            "https" => return Err("TLS to a proxy is not supported; most HTTPS proxies take http://"),
+            "https" => {
+                return Err("TLS to a proxy is not supported; most HTTPS proxies take http://");
+            }
             _ => return Err("expected http://ADDRESS:PORT or socks5://ADDRESS:PORT"),
         };
         let (credentials, address) = match rest.rsplit_once('@') {
@@ -83,10 +85,12 @@ impl FromStr for UpstreamProxy {
         let address = address.replace("localhost:", "127.0.0.1:").parse().ok();
         Ok(Self {
             protocol,
-            address: address.filter(|address: &SocketAddr| address.port() != 0).ok_or(
-                "expected an IP address and port such as 192.0.2.1:3128; the lookup of a host \
+            address: address
+                .filter(|address: &SocketAddr| address.port() != 0)
+                .ok_or(
+                    "expected an IP address and port such as 192.0.2.1:3128; the lookup of a host \
                  name would bypass the proxy",
-            )?,
+                )?,
             credentials,
         })
     }
@@ -195,11 +199,14 @@ mod tests {
 
     use super::*;
 
-    const TARGET: SocketAddr = SocketAddr::new(std::net::IpAddr::V6(std::net::Ipv6Addr::LOCALHOST), 443);
+    const TARGET: SocketAddr =
+        SocketAddr::new(std::net::IpAddr::V6(std::net::Ipv6Addr::LOCALHOST), 443);
 
     #[test]
     fn url_keeps_its_credentials_out_of_messages() {
-        let proxy: UpstreamProxy = " SOCKS5h://a%40b:Secret:@/@localhost:1080/".parse().unwrap();
+        let proxy: UpstreamProxy = " SOCKS5h://a%40b:Secret:@/@localhost:1080/"
+            .parse()
+            .unwrap();
         assert_eq!(proxy.credentials, Some(("a@b".into(), "Secret:@/".into())));
         assert_eq!(format!("{proxy:?}"), "socks5://(redacted)@127.0.0.1:1080");
         assert_eq!(proxy.to_secret_url().parse(), Ok(proxy));
@@ -238,13 +245,19 @@ mod tests {
             (Protocol::Socks5, b"HTTP/1.1 400", "no valid SOCKS5"),
         ];
         for (protocol, input, expected) in cases {
-            let (socket, credentials) = (join(input, sink()), Some(("Secret".into(), "Secret".into())));
+            let (socket, credentials) = (
+                join(input, sink()),
+                Some(("Secret".into(), "Secret".into())),
+            );
             let result = match protocol {
                 Protocol::Http => request_http_tunnel(socket, TARGET, credentials).await,
                 Protocol::Socks5 => request_socks_tunnel(socket, TARGET, credentials).await,
             };
             let message = result.unwrap_err().to_string();
-            assert!(message.contains(expected) && !message.contains("Secret"), "{message}");
+            assert!(
+                message.contains(expected) && !message.contains("Secret"),
+                "{message}"
+            );
         }
     }
 }

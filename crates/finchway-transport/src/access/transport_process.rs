@@ -63,7 +63,10 @@ impl TransportProcess {
             .args(arguments)
             .env("TOR_PT_MANAGED_TRANSPORT_VER", "1")
             .env("TOR_PT_CLIENT_TRANSPORTS", transport)
-            .env("TOR_PT_STATE_LOCATION", std::path::absolute(state_directory)?)
+            .env(
+                "TOR_PT_STATE_LOCATION",
+                std::path::absolute(state_directory)?,
+            )
             .env("TOR_PT_EXIT_ON_STDIN_CLOSE", "1")
             .env_remove("TOR_PT_PROXY")
             .envs(proxy.map(|proxy| ("TOR_PT_PROXY", proxy.to_secret_url())))
@@ -92,7 +95,14 @@ impl TransportProcess {
         let address = state.ok().flatten().ok_or(io::ErrorKind::NotConnected)?;
         let connect = async {
             let mut socket = connect_directly(address.map_err(io::Error::other)?).await?;
-            request_socks_tunnel(&mut socket, bridge.address, bridge.to_credentials()).await?;
+            let request =
+                request_socks_tunnel(&mut socket, bridge.address, bridge.to_credentials());
+            // obfs4proxy has one reply for all of these.
+            request.await.map_err(|error| {
+                io::Error::other(format!(
+                    "the bridge is down or blocked, or its arguments are wrong ({error})"
+                ))
+            })?;
             io::Result::Ok(socket)
         };
         (connect.await).map_err(|error| io::Error::other(format!("transport: {error}")))
@@ -152,7 +162,8 @@ impl Supervisor {
             let _ = copy(&mut output, &mut sink()).await;
             std::future::pending().await
         };
-        match tokio::select! { status = group.child.wait() => status, never = discard_output => never } {
+        match tokio::select! { status = group.child.wait() => status, never = discard_output => never }
+        {
             Ok(status) => format!("its program has ended with {status}"),
             Err(error) => format!("cannot wait for its program: {error}"),
         }
@@ -207,17 +218,28 @@ mod tests {
     async fn only_a_loopback_method_that_obeys_the_proxy_is_used() {
         let method = "CMETHOD obfs4 socks5 127.0.0.1:9\r\n";
         for (lines, has_proxy, expected) in [
-            (&format!("VERSION 1\nLOG a\n{method}")[..], false, "Ok(127.0.0.1:9)"),
+            (
+                &format!("VERSION 1\nLOG a\n{method}")[..],
+                false,
+                "Ok(127.0.0.1:9)",
+            ),
             (&format!("PROXY DONE\n{method}"), true, "Ok(127.0.0.1:9)"),
             (method, true, "would ignore"),
             ("PROXY-ERROR a\n", true, "cannot use"),
             ("CMETHOD-ERROR obfs4 a\n", false, "does not offer"),
-            ("CMETHOD obfs4 socks5 192.0.2.1:9\n", false, "does not offer"),
+            (
+                "CMETHOD obfs4 socks5 192.0.2.1:9\n",
+                false,
+                "does not offer",
+            ),
             ("Usage: ", false, "has ended"),
         ] {
             let output = format!("{lines}CMETHODS DONE\n");
             let result = read_method_address(output.as_bytes(), "obfs4", has_proxy).await;
-            assert!(format!("{result:?}").contains(expected), "{lines}: {result:?}");
+            assert!(
+                format!("{result:?}").contains(expected),
+                "{lines}: {result:?}"
+            );
         }
     }
 

@@ -92,6 +92,11 @@ impl Link {
         self.post_command(LinkCommand::SetIdleTimeout(timeout));
     }
 
+    /// Declares that a proxy or bridge ends the TCP connection, and so hides the path's queue.
+    pub fn mark_indirect(&self) {
+        (self.inboxes).post_requests(self.worker, [Request::MarkLinkIndirect(self.key)]);
+    }
+
     pub fn is_closed(&self) -> bool {
         self.close_reason.borrow().is_some() || self.close_reason.has_changed().is_err()
     }

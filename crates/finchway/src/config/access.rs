@@ -58,7 +58,9 @@ fn parse_entry(entry: &Value) -> Result<Vec<Bridge>, String> {
 fn parse_table(table: &Table) -> Result<Bridge, String> {
     if (table.iter()).any(|(key, value)| !BRIDGE_KEYS.contains(&key.as_str()) || !value.is_str()) {
         let keys = BRIDGE_KEYS.join(", ");
-        return Err(format!("has an unknown key or type, expected strings as {keys}"));
+        return Err(format!(
+            "has an unknown key or type, expected strings as {keys}"
+        ));
     }
     let [transport, address, guard, arguments] =
         BRIDGE_KEYS.map(|key| table.get(key).and_then(Value::as_str));

@@ -8,12 +8,12 @@ use std::{
 
 use finchway_client::{AccessSettings, ClientSettings, EndpointAddress, Isolation, PathSettings};
 use finchway_config::{
-    Address, AddressList, ConfigError, ConfigFile, NetworkFile, NodeKind, Rate, RemoteAddress, Size, TimeSpan, check_ports,
-    deserialize_authorities, locate_invalid_setting,
+    Address, AddressList, ConfigError, ConfigFile, NetworkFile, NodeKind, Rate, RemoteAddress,
+    Size, TimeSpan, check_ports, deserialize_authorities, locate_invalid_setting,
 };
 use finchway_directory::{
-    AuthorityAddress, AuthoritySettings, DEFAULT_CAPACITY_TEST_INTERVAL, ExitPolicy, FamilySecret, Membership,
-    RelayDetails, RelaySet, Roles,
+    AuthorityAddress, AuthoritySettings, DEFAULT_CAPACITY_TEST_INTERVAL, ExitPolicy, FamilySecret,
+    Membership, RelayDetails, RelaySet, Roles,
 };
 use finchway_protocol::{identity::Identity, message::HopAddress};
 use finchway_relay::{
@@ -152,7 +152,9 @@ pub struct ClientConfig {
 impl ClientConfig {
     fn create_access_settings(&self, file: &ConfigFile) -> Result<AccessSettings, ConfigError> {
         if self.reachable_ports.as_ref().is_some_and(Vec::is_empty) {
-            return Err(file.reject_key("reachable_ports", "is empty; remove it to allow all ports"));
+            return Err(
+                file.reject_key("reachable_ports", "is empty; remove it to allow all ports")
+            );
         }
         let access = AccessSettings {
             reachable_ports: self.reachable_ports.clone().unwrap_or_default(),
@@ -228,8 +230,13 @@ impl KindConfig for ClientConfig {
         };
         locate_invalid_setting(file, relays.apply_to(&mut paths, |_| None))?;
         let bridge_guards = paths.access.list_bridge_guards();
-        if let Some(guard) = (bridge_guards.iter()).find(|guard| paths.excluded_relays.contains(guard)) {
-            return Err(file.reject_key("excluded_relays", format!("{guard} is the guard of a bridge")));
+        if let Some(guard) =
+            (bridge_guards.iter()).find(|guard| paths.excluded_relays.contains(guard))
+        {
+            return Err(file.reject_key(
+                "excluded_relays",
+                format!("{guard} is the guard of a bridge"),
+            ));
         }
         let mut fallback_caches = client.fallback_caches.clone();
         if let Some(path) = &config.common.network_file {

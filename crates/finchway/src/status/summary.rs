@@ -290,7 +290,11 @@ fn append_client_rows(rows: &mut Vec<Row>, status: &ClientDaemonStatus) {
             (None, true) => "works",
             (None, false) => "no connection yet",
         };
-        let text = format!("{}, {}: {state}", intermediary.name, intermediary.description);
+        let state = state.trim_start_matches(&format!("{}: ", intermediary.name));
+        let text = format!(
+            "{}, {}: {state}",
+            intermediary.name, intermediary.description
+        );
         rows.push(Row::new("Connects through", text).warn_if(intermediary.problem.is_some()));
     }
     if !client.reachable_ports.is_empty() {

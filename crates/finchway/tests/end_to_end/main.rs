@@ -26,6 +26,7 @@ mod private_endpoints;
 mod proxies;
 mod real_transfers;
 mod recipes;
+mod restricted_networks;
 mod run;
 mod server_windows;
 mod service_commands;
