@@ -2,6 +2,7 @@
 
 mod datagrams;
 mod flood_limits;
+mod flow_table;
 mod host;
 mod late_addresses;
 mod own_networks;

@@ -305,3 +305,24 @@ fn mosh_survives_the_loss_of_each_relay() {
         assert!(process.wait().unwrap().success());
     });
 }
+
+#[test]
+fn a_client_gets_a_flow_while_another_one_holds_all_of_the_exit() {
+    let mut testnet = Testnet::start(&["--relays=3", "--clients=2"]);
+    let port = start_datagram_echo_server("127.0.0.1");
+    // A circuit holds 256 flows, and each address needs one.
+    let associations = [(); 6].map(|()| Association::open(&testnet));
+    let owner = format!("pid={},", testnet.get_node("exit0").pid);
+    wait_until("the exit has all of its flows", || {
+        for association in &associations {
+            for index in 0..=255 {
+                let datagram = [&[0, 0, 0, 1, 127, 0, 1, index][..], &port.to_be_bytes()].concat();
+                association.socket.send(&datagram).unwrap();
+            }
+        }
+        let sockets = create_command("ss").arg("-Hunp").read_text();
+        sockets.matches(&owner).count() >= 1024
+    });
+    testnet.manifest.clients.reverse();
+    Association::open(&testnet).wait_for_echo(&encode_datagram(port, b"other client"));
+}

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_protocol::reason::{RefusalReason, ResetReason};
+use finchway_protocol::reason::ResetReason;
 use finchway_transport::{
     LocalStream,
     datagram::{DatagramChannel, IDLE_TIMEOUT, MAX_DATAGRAM_BYTES},
@@ -21,9 +21,12 @@ use rustix::{
 };
 use tokio::net::UdpSocket;
 
-use super::flood_limits::{FlowLimit, NetworkLimits};
+use super::{
+    flood_limits::{FlowLimit, NetworkLimits},
+    flow_table::{FlowSlot, FlowTable},
+};
 use crate::{
-    admission::{Holder, Lease, Limit, Pool},
+    admission::Holder,
     destination_pacer::{DestinationPacer, count_ipv6_bytes},
     server::report_shortage,
 };
@@ -42,7 +45,7 @@ const HEADER_BYTES: usize = 42;
 
 /// What the flows of one exit share.
 pub struct DatagramHost {
-    flows: Pool,
+    flows: FlowTable,
     network_limits: NetworkLimits,
     pacer: DestinationPacer,
     traffic_bytes: AtomicU64,
@@ -53,13 +56,13 @@ pub struct DatagramSocket {
     socket: UdpSocket,
     destination: SocketAddr,
     host: Arc<DatagramHost>,
-    _lease: Lease,
+    slot: FlowSlot,
 }
 
 impl DatagramHost {
     pub fn new(pacer: DestinationPacer) -> Arc<Self> {
         Arc::new(Self {
-            flows: Pool::default(),
+            flows: FlowTable::new(MAX_FLOWS),
             network_limits: NetworkLimits::default(),
             pacer,
             traffic_bytes: AtomicU64::new(0),
@@ -85,9 +88,6 @@ impl DatagramHost {
         source: Option<IpAddr>,
         circuit: Holder,
     ) -> Result<DatagramSocket, ResetReason> {
-        let limit = Limit::new(MAX_FLOWS, RefusalReason::Descriptors);
-        let lease = self.flows.acquire_lease(Some(circuit), limit);
-        let lease = lease.map_err(|_| ResetReason::Overloaded)?;
         let (wildcard, route_failure) = match destination {
             SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED.into(), ResetReason::EgressFailed),
             SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED.into(), ResetReason::Ipv6Unavailable),
@@ -104,11 +104,13 @@ impl DatagramHost {
             }
             _ => route_failure,
         })?;
+        // Only a flow that has a route may evict another.
+        let slot = self.flows.acquire_slot(circuit, Instant::now());
         Ok(DatagramSocket {
             socket,
             destination,
             host: self.clone(),
-            _lease: lease,
+            slot: slot.ok_or(ResetReason::Overloaded)?,
         })
     }
 }
@@ -123,7 +125,9 @@ impl DatagramSocket {
         // The extra byte reveals an oversized datagram.
         let mut buffer = [0; MAX_DATAGRAM_BYTES + 1];
         loop {
+            self.slot.record_use(Instant::now());
             tokio::select! {
+                () = self.slot.wait_for_eviction() => break,
                 result = channel.receive_datagram() => {
                     let Ok(payload) = result else { break };
                     if limit.try_send(&host.network_limits, Instant::now())
