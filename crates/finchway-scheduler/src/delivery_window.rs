@@ -2,7 +2,10 @@
 //!
 //! `TCP_INFO` describes only the connection to that intermediary, which accepts megabytes at once. So
 //! the sender asks its peer to confirm its writes, and keeps in flight what the path delivers in its
-//! minimum round trip plus [`TARGET_DELAY`]. `journal/indirect-links.md` has the measurements.
+//! round trip without a queue, plus [`TARGET_DELAY`] and one batch.
+//!
+//! A confirmation states when its request arrived. That separates the sender's own queue from the
+//! delay of the way back, where a proxy merges small writes. See `journal/indirect-links.md`.
 
 use std::{
     collections::VecDeque,
@@ -11,21 +14,24 @@ use std::{
 
 use crate::{TokenBucket, Urgency, WindowedMinimum, pacer::MIN_BATCH_BYTES};
 
-/// The queue behind a whole batch.
-const TARGET_DELAY: Duration = Duration::from_millis(25);
-/// Bulk is written, and confirmed, in batches of this duration. obfs4 pads each write with about 700 bytes.
-const BATCH_DURATION: Duration = Duration::from_millis(10);
-const MIN_REQUEST_DISTANCE_BYTES: u64 = 4096;
+/// The queue that a batch meets.
+const TARGET_DELAY: Duration = Duration::from_millis(15);
+/// Bulk is written, and confirmed, in batches of this duration. obfs4 pads each write with about
+/// 700 bytes: at 5 Mbit/s, 10 ms gave a goodput of 68%, and 15 ms 74%.
+const BATCH_DURATION: Duration = Duration::from_millis(15);
+const MIN_CONFIRMED_BYTES: usize = 4096;
 const MIN_WINDOW_BYTES: f64 = 8192.0;
 /// Bounds the memory for a peer that confirms nothing.
 const MAX_PENDING_REQUEST_COUNT: usize = 128;
 /// The rate is the highest of this many rounds, which outlasts the recovery of a lost packet.
 const RATE_ROUND_COUNT: usize = 4;
-/// A window that was saved during a pause is written at this multiple of the rate.
+/// A window that is free after a pause is written at this multiple of the rate.
 const PACING_GAIN: f64 = 1.125;
-/// After the first of these counts of full rounds without a queue, the window's gain rises to 2 at the second.
-const PROBE_ROUND_COUNTS: [u32; 2] = [3, 11];
-/// A standing queue would enter the minimum round trip, so bulk pauses for one round trip this often.
+/// After the first of these counts of full rounds without a queue, the window's gain rises to its
+/// maximum at the second. A new link starts there.
+const PROBE_ROUND_COUNTS: [u32; 2] = [3, 7];
+const MAX_GAIN: f64 = 1.5;
+/// A standing queue would enter the minimum delay, so bulk pauses for one round trip this often.
 const DRAIN_INTERVAL: Duration = Duration::from_secs(5);
 /// Keeps a drain well within promise P4.
 const MAX_DRAIN_DURATION: Duration = Duration::from_millis(300);
@@ -36,16 +42,20 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// [`record_write`](Self::record_write). Rates are in bytes per second.
 #[derive(Debug)]
 pub struct DeliveryWindow {
+    started_at: Instant,
+    /// When this end last confirmed a request of the peer.
+    confirmed_at: Instant,
     written_bytes: u64,
     requested_bytes: u64,
-    delivered: Progress,
+    delivered: Delivery,
     pending_requests: VecDeque<Request>,
     /// The next write is small and is timed, because it meets no queue of ours.
     needs_base_sample: bool,
-    base_filter: WindowedMinimum<Duration>,
-    /// The minimum and the latest one.
-    round_trips: Option<(Duration, Duration)>,
+    /// Of the one-way delay in seconds, plus the unknown offset between the clocks.
+    base_delay: WindowedMinimum<f64>,
+    latest_round_trip: Option<Duration>,
     round: Round,
+    previous_path_round_trip: Duration,
     /// The highest delivery rates of the current round and the full ones before it.
     rates: [f64; RATE_ROUND_COUNT],
     queueless_round_count: u32,
@@ -54,23 +64,29 @@ pub struct DeliveryWindow {
     drain_ends_at: Instant,
 }
 
+/// A confirmed request.
 #[derive(Clone, Copy, Debug)]
-struct Progress {
-    byte_count: u64,
-    time: Instant,
+struct Delivery {
+    end_bytes: u64,
+    sent_at: Instant,
+    /// On the peer's clock.
+    arrival_seconds: f64,
 }
 
 #[derive(Debug)]
 struct Request {
-    sent: Progress,
-    /// The latest confirmation at that time.
-    delivered: Progress,
+    end_bytes: u64,
+    sent_at: Instant,
+    /// The latest one at that time.
+    earlier_delivery: Delivery,
 }
 
 #[derive(Debug)]
 struct Round {
     end_bytes: u64,
-    min_round_trip: Duration,
+    min_queue_delay: Duration,
+    /// The longest round trip without the sender's queue.
+    path_round_trip: Duration,
     /// Bulk has waited for this window, so the round's rate is the path's and not the sender's.
     is_full: bool,
 }
@@ -78,17 +94,21 @@ struct Round {
 impl DeliveryWindow {
     pub fn new(now: Instant) -> Self {
         Self {
+            started_at: now,
+            confirmed_at: now,
             written_bytes: 0,
             requested_bytes: 0,
-            delivered: Progress {
-                byte_count: 0,
-                time: now,
+            delivered: Delivery {
+                end_bytes: 0,
+                sent_at: now,
+                arrival_seconds: 0.0,
             },
             pending_requests: VecDeque::new(),
             needs_base_sample: true,
-            base_filter: WindowedMinimum::new(DRAIN_INTERVAL.mul_f64(1.2), now),
-            round_trips: None,
+            base_delay: WindowedMinimum::new(DRAIN_INTERVAL.mul_f64(1.2), now),
+            latest_round_trip: None,
             round: Round::new(0),
+            previous_path_round_trip: Duration::ZERO,
             rates: [0.0; RATE_ROUND_COUNT],
             queueless_round_count: PROBE_ROUND_COUNTS[1],
             pacer: TokenBucket::new(0.0, 0.0, now),
@@ -97,9 +117,9 @@ impl DeliveryWindow {
         }
     }
 
-    /// Returns the minimum and the latest round trip to the peer.
+    /// Returns the round trip to the peer without this end's queue, and the latest one with it.
     pub fn get_round_trips(&self) -> Option<(Duration, Duration)> {
-        self.round_trips
+        Some((self.get_path_round_trip(), self.latest_round_trip?))
     }
 
     /// Returns the size of the next write, or the time at which to ask again.
@@ -111,7 +131,7 @@ impl DeliveryWindow {
             // No confirmation would end a wait.
             true => batch_bytes,
             false => {
-                let in_flight_bytes = self.written_bytes - self.delivered.byte_count;
+                let in_flight_bytes = self.written_bytes - self.delivered.end_bytes;
                 (self.compute_window_bytes() as u64).saturating_sub(in_flight_bytes) as usize
             }
         };
@@ -121,7 +141,7 @@ impl DeliveryWindow {
             _ if now < self.drain_ends_at => return Err(self.drain_ends_at),
             _ if free_bytes < batch_bytes => now + RETRY_INTERVAL,
             _ if self.needs_base_sample => return Ok(MIN_BATCH_BYTES),
-            _ if self.round_trips.is_none() => return Ok(batch_bytes),
+            _ if self.latest_round_trip.is_none() => return Ok(batch_bytes),
             _ => match self.pacer.compute_ready_time(0.0, now) {
                 ready_at if ready_at <= now => return Ok(batch_bytes),
                 ready_at => ready_at.min(now + RETRY_INTERVAL),
@@ -134,7 +154,7 @@ impl DeliveryWindow {
     /// Returns whether the next write, of `byte_count` bytes, must end with a request for confirmation.
     pub fn take_request(&mut self, byte_count: usize, now: Instant) -> bool {
         let end_bytes = self.written_bytes + byte_count as u64;
-        let distance_bytes = MIN_REQUEST_DISTANCE_BYTES.max(self.compute_batch_bytes() as u64);
+        let distance_bytes = self.compute_batch_bytes() as u64;
         let is_base_sample = self.needs_base_sample && now >= self.drain_ends_at;
         let is_due = (is_base_sample || end_bytes >= self.requested_bytes + distance_bytes)
             && self.pending_requests.len() < MAX_PENDING_REQUEST_COUNT;
@@ -142,11 +162,9 @@ impl DeliveryWindow {
             self.needs_base_sample &= !is_base_sample;
             self.requested_bytes = end_bytes;
             self.pending_requests.push_back(Request {
-                sent: Progress {
-                    byte_count: end_bytes,
-                    time: now,
-                },
-                delivered: self.delivered,
+                end_bytes,
+                sent_at: now,
+                earlier_delivery: self.delivered,
             });
         }
         is_due
@@ -155,31 +173,47 @@ impl DeliveryWindow {
     pub fn record_write(&mut self, byte_count: usize, now: Instant) {
         self.written_bytes += byte_count as u64;
         self.pacer.charge_tokens(byte_count as f64, now);
-        // Interactive writes beyond the rate are in flight, and so are paid for once already.
-        self.pacer
-            .limit_debt(2.0 * self.compute_batch_bytes() as f64, now);
+        // Interactive writes beyond the rate occupy the window, and need not delay bulk twice.
+        (self.pacer).limit_debt(2.0 * self.compute_batch_bytes() as f64, now);
     }
 
-    /// Takes the answer to the oldest pending request. Returns false if there is none.
+    /// Returns the microseconds between the peer's previous request and the one that arrives `now`.
+    pub fn confirm_request(&mut self, now: Instant) -> u32 {
+        let elapsed_micros = (now - self.confirmed_at).as_micros();
+        // The fraction of a microsecond carries over, so the peer's sum does not drift.
+        self.confirmed_at += Duration::from_micros(elapsed_micros as u64);
+        elapsed_micros.try_into().unwrap_or(u32::MAX)
+    }
+
+    /// Takes the peer's [`Self::confirm_request`] for the oldest pending request, or returns false.
     #[must_use]
-    pub fn handle_confirmation(&mut self, now: Instant) -> bool {
-        let Some(Request { sent, delivered }) = self.pending_requests.pop_front() else {
+    pub fn handle_confirmation(&mut self, elapsed_micros: u32, now: Instant) -> bool {
+        let Some(request) = self.pending_requests.pop_front() else {
             return false;
         };
-        let round_trip = now - sent.time;
-        let min_round_trip = self.base_filter.record_sample(round_trip, now);
-        if (self.round_trips.replace((min_round_trip, round_trip))).is_none() {
-            self.rates[0] = MIN_WINDOW_BYTES / (round_trip + TARGET_DELAY).as_secs_f64();
+        self.delivered = Delivery {
+            end_bytes: request.end_bytes,
+            sent_at: request.sent_at,
+            arrival_seconds: self.delivered.arrival_seconds + f64::from(elapsed_micros) / 1e6,
+        };
+        let round_trip = now - request.sent_at;
+        let delay =
+            self.delivered.arrival_seconds - (request.sent_at - self.started_at).as_secs_f64();
+        let queue_delay =
+            Duration::from_secs_f64(delay - self.base_delay.record_sample(delay, now));
+        self.round.min_queue_delay = self.round.min_queue_delay.min(queue_delay);
+        self.round.path_round_trip =
+            (self.round.path_round_trip).max(round_trip.saturating_sub(queue_delay));
+        self.rates[0] = match self.latest_round_trip.replace(round_trip) {
+            None => MIN_WINDOW_BYTES / (round_trip + TARGET_DELAY).as_secs_f64(),
+            Some(_) => {
+                self.rates[0].max(self.delivered.compute_rate_since(request.earlier_delivery))
+            }
+        };
+        if request.end_bytes > self.round.end_bytes {
+            self.finish_round();
         }
-        let duration = (now - delivered.time).max(BATCH_DURATION / 2);
-        let rate = (sent.byte_count - delivered.byte_count) as f64 / duration.as_secs_f64();
-        self.rates[0] = self.rates[0].max(rate);
-        self.delivered = Progress { time: now, ..sent };
-        self.round.min_round_trip = self.round.min_round_trip.min(round_trip);
-        if sent.byte_count > self.round.end_bytes {
-            self.finish_round(min_round_trip);
-        }
-        if round_trip <= min_round_trip {
+        if queue_delay.is_zero() {
             self.drain_due_at = now + DRAIN_INTERVAL;
         } else if now >= self.drain_due_at && !self.pending_requests.is_empty() {
             self.drain_due_at = now + DRAIN_INTERVAL;
@@ -187,21 +221,25 @@ impl DeliveryWindow {
             self.needs_base_sample = true;
         }
         let pacing_rate = PACING_GAIN * self.compute_gain() * self.get_rate();
-        (self.pacer).set_rate(pacing_rate, self.compute_batch_bytes() as f64, now);
+        (self.pacer).set_rate(pacing_rate, self.compute_batch_bytes() as f64 / 2.0, now);
         true
     }
 
-    fn finish_round(&mut self, min_round_trip: Duration) {
+    fn finish_round(&mut self) {
         let round = std::mem::replace(&mut self.round, Round::new(self.written_bytes));
+        self.previous_path_round_trip = round.path_round_trip;
         if round.is_full {
             self.rates.rotate_right(1);
             self.rates[0] = 0.0;
-            self.queueless_round_count =
-                match round.min_round_trip < min_round_trip + BATCH_DURATION / 2 {
-                    true => PROBE_ROUND_COUNTS[1].min(self.queueless_round_count + 1),
-                    false => 0,
-                };
+            self.queueless_round_count = match round.min_queue_delay < BATCH_DURATION / 3 {
+                true => PROBE_ROUND_COUNTS[1].min(self.queueless_round_count + 1),
+                false => 0,
+            };
         }
+    }
+
+    fn get_path_round_trip(&self) -> Duration {
+        (self.round.path_round_trip).max(self.previous_path_round_trip)
     }
 
     fn get_rate(&self) -> f64 {
@@ -211,17 +249,27 @@ impl DeliveryWindow {
     fn compute_gain(&self) -> f64 {
         let [first_count, last_count] = PROBE_ROUND_COUNTS;
         let step_count = self.queueless_round_count.saturating_sub(first_count);
-        1.0 + f64::from(step_count) / f64::from(last_count - first_count)
+        1.0 + (MAX_GAIN - 1.0) * f64::from(step_count) / f64::from(last_count - first_count)
     }
 
     fn compute_window_bytes(&self) -> f64 {
-        let (min_round_trip, _) = self.round_trips.unwrap_or_default();
-        let byte_count = self.get_rate() * (min_round_trip + TARGET_DELAY).as_secs_f64();
-        self.compute_gain() * byte_count.max(MIN_WINDOW_BYTES)
+        let duration = self.get_path_round_trip() + TARGET_DELAY;
+        let byte_count = self.compute_gain() * self.get_rate() * duration.as_secs_f64();
+        MIN_WINDOW_BYTES.max(byte_count + self.compute_batch_bytes() as f64)
     }
 
     fn compute_batch_bytes(&self) -> usize {
-        MIN_BATCH_BYTES.max((self.get_rate() * BATCH_DURATION.as_secs_f64()) as usize)
+        MIN_CONFIRMED_BYTES.max((self.get_rate() * BATCH_DURATION.as_secs_f64()) as usize)
+    }
+}
+
+impl Delivery {
+    /// Bytes that waited behind a lost packet arrive together, so the sender's interval counts too.
+    fn compute_rate_since(&self, earlier: Self) -> f64 {
+        let send_duration = (self.sent_at - earlier.sent_at).max(BATCH_DURATION / 2);
+        let seconds =
+            (self.arrival_seconds - earlier.arrival_seconds).max(send_duration.as_secs_f64());
+        (self.end_bytes - earlier.end_bytes) as f64 / seconds
     }
 }
 
@@ -229,7 +277,8 @@ impl Round {
     fn new(end_bytes: u64) -> Self {
         Self {
             end_bytes,
-            min_round_trip: Duration::MAX,
+            min_queue_delay: Duration::MAX,
+            path_round_trip: Duration::ZERO,
             is_full: false,
         }
     }
@@ -242,75 +291,90 @@ mod tests {
     const DURATION_MS: u64 = 60_000;
 
     /// Sends bulk through one unlimited FIFO, whose rate in bytes per millisecond changes after a
-    /// quarter of the run. Returns the utilization and the p99 queue in milliseconds of the second half.
-    fn simulate_line(link_count: usize, round_trip_ms: u64, rates: [f64; 2]) -> (f64, f64) {
+    /// quarter of the run. `return_confirmation` maps the millisecond at which a request leaves the
+    /// FIFO to that of its confirmation. Asserts the utilization and the p99 queue of the second half.
+    #[track_caller]
+    fn assert_line(
+        link_count: usize,
+        rates: [f64; 2],
+        max_delay_ms: f64,
+        return_confirmation: impl Fn(f64) -> f64,
+    ) {
         let start = Instant::now();
-        let mut links =
-            Vec::from_iter((0..link_count).map(|_| (DeliveryWindow::new(start), VecDeque::new())));
+        let create_link = |_| {
+            (
+                [start; 2].map(DeliveryWindow::new),
+                VecDeque::<(f64, u32)>::new(),
+            )
+        };
+        let mut links = Vec::from_iter((0..link_count).map(create_link));
         let (mut idle_at_ms, mut delays_ms) = (0.0f64, Vec::new());
         for time_ms in 0..DURATION_MS {
             let now = start + Duration::from_millis(time_ms);
             let rate = rates[usize::from(time_ms >= DURATION_MS / 4)];
             idle_at_ms = idle_at_ms.max(time_ms as f64);
-            for (window, arrivals_ms) in links.iter_mut().take(1 + time_ms as usize / 1700) {
-                while (arrivals_ms.pop_front_if(|arrival_ms| *arrival_ms <= time_ms as f64))
-                    .is_some()
+            for ([sender, receiver], answers) in links.iter_mut().take(1 + time_ms as usize / 1700)
+            {
+                while let Some((_, micros)) =
+                    answers.pop_front_if(|answer| answer.0 <= time_ms as f64)
                 {
-                    assert!(window.handle_confirmation(now));
+                    assert!(sender.handle_confirmation(micros, now));
                 }
-                while let Ok(byte_count) = window.check_write(Urgency::Bulk, now) {
+                while let Ok(byte_count) = sender.check_write(Urgency::Bulk, now) {
                     idle_at_ms += byte_count as f64 / rate;
-                    if window.take_request(byte_count, now) {
-                        arrivals_ms.push_back(idle_at_ms + round_trip_ms as f64);
+                    if sender.take_request(byte_count, now) {
+                        let micros = receiver
+                            .confirm_request(start + Duration::from_secs_f64(idle_at_ms / 1e3));
+                        answers.push_back((return_confirmation(idle_at_ms), micros));
                     }
-                    window.record_write(byte_count, now);
+                    sender.record_write(byte_count, now);
                 }
             }
             delays_ms.extend((time_ms >= DURATION_MS / 2).then_some(idle_at_ms - time_ms as f64));
         }
         delays_ms.sort_by(f64::total_cmp);
         let busy_ms: f64 = delays_ms.iter().map(|delay_ms| delay_ms.min(1.0)).sum();
-        let sample_count = delays_ms.len();
-        println!(
-            "{link_count} {round_trip_ms} {rates:?} {} {}",
-            busy_ms / sample_count as f64,
-            delays_ms[sample_count * 99 / 100]
-        ); // DEBUG
-        (
-            busy_ms / sample_count as f64,
-            delays_ms[sample_count * 99 / 100],
-        )
+        let (utilization, delay_ms) = (
+            busy_ms / delays_ms.len() as f64,
+            delays_ms[delays_ms.len() * 99 / 100],
+        );
+        assert!(
+            utilization > 0.92 && delay_ms < max_delay_ms,
+            "{rates:?}: utilization {utilization}, queue {delay_ms} ms"
+        );
     }
 
     #[test]
     fn line_stays_full_and_its_queue_short_after_any_change_of_its_rate() {
-        for round_trip_ms in [2, 40, 200] {
+        for round_trip_ms in [2.0, 40.0, 200.0] {
             for rates in [[250.0; 2], [12_500.0; 2], [6250.0, 1250.0], [250.0, 6250.0]] {
-                let (utilization, delay_ms) = simulate_line(1, round_trip_ms, rates);
-                assert!(
-                    utilization > 0.0 && delay_ms < 4000.0,
-                    "{round_trip_ms} ms, {rates:?}: {utilization}, {delay_ms} ms"
-                );
+                assert_line(1, rates, 50.0, |time_ms| time_ms + round_trip_ms);
             }
         }
     }
 
     #[test]
     fn two_links_do_not_take_each_others_queue_for_the_path() {
-        for round_trip_ms in [10, 40, 100] {
-            let (utilization, delay_ms) = simulate_line(2, round_trip_ms, [2500.0; 2]);
-            assert!(
-                utilization > 0.92 && delay_ms < 80.0,
-                "{round_trip_ms} ms: {utilization}, {delay_ms} ms"
-            );
+        for round_trip_ms in [10.0, 40.0, 100.0] {
+            assert_line(2, [2500.0; 2], 50.0, |time_ms| time_ms + round_trip_ms);
         }
+    }
+
+    #[test]
+    fn late_or_merged_confirmations_are_no_queue() {
+        assert_line(1, [2500.0; 2], 50.0, |time_ms| {
+            (time_ms / 60.0).ceil() * 60.0 + 60.0
+        });
+        assert_line(1, [2500.0; 2], 50.0, |time_ms| {
+            time_ms + 40.0 + (time_ms / 1000.0).sin().abs() * 100.0
+        });
     }
 
     #[test]
     fn silent_peer_stops_bulk_and_gets_a_bounded_number_of_requests() {
         let now = Instant::now();
         let mut window = DeliveryWindow::new(now);
-        assert!(!window.handle_confirmation(now));
+        assert!(!window.handle_confirmation(0, now));
         for _ in 0..1000 {
             assert_eq!(
                 window.check_write(Urgency::Interactive, now),

@@ -20,21 +20,33 @@ impl Egress {
 
     /// Announces a link's next write, and returns whether it must end with a `DeliveryRequest`.
     pub fn request_delivery(&mut self, index: usize, byte_count: usize, now: Instant) -> bool {
-        let socket = get_socket(&mut self.sockets, index);
-        socket.is_indirect
-            && (socket.delivery_window)
-                .get_or_insert_with(|| Box::new(DeliveryWindow::new(now)))
-                .take_request(byte_count, now)
+        get_socket(&mut self.sockets, index).is_indirect
+            && (self.ensure_delivery_window(index, now)).take_request(byte_count, now)
+    }
+
+    /// Returns the field of the `Delivered` frame for a request that has just arrived.
+    pub fn confirm_request(&mut self, index: usize, now: Instant) -> u32 {
+        self.ensure_delivery_window(index, now).confirm_request(now)
     }
 
     /// Applies the peer's `Delivered` frame.
-    pub fn handle_delivery(&mut self, index: usize, now: Instant) -> Result<(), ProtocolError> {
+    pub fn handle_delivery(
+        &mut self,
+        index: usize,
+        elapsed_micros: u32,
+        now: Instant,
+    ) -> Result<(), ProtocolError> {
         let window = get_socket(&mut self.sockets, index)
             .delivery_window
             .as_mut();
-        match window.is_some_and(|window| window.handle_confirmation(now)) {
+        match window.is_some_and(|window| window.handle_confirmation(elapsed_micros, now)) {
             true => Ok(()),
             false => Err(ProtocolError::Unexpected("Delivered without a request")),
         }
+    }
+
+    fn ensure_delivery_window(&mut self, index: usize, now: Instant) -> &mut DeliveryWindow {
+        let window = &mut get_socket(&mut self.sockets, index).delivery_window;
+        window.get_or_insert_with(|| Box::new(DeliveryWindow::new(now)))
     }
 }

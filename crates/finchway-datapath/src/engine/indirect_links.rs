@@ -21,13 +21,27 @@ impl Engine {
         {
             self.context.egress.stop_timing(index);
         }
-        (self.links).send_control_frame(key, &Frame::Delivered, &mut self.context);
+        // Under Nagle's algorithm, a proxy sends no more until this ACK.
+        self.links[key].send_pending_ack();
+        let elapsed_micros = (self.context.egress).confirm_request(index, self.context.now);
+        (self.links).send_control_frame(
+            key,
+            &Frame::Delivered { elapsed_micros },
+            &mut self.context,
+        );
     }
 
-    pub(super) fn handle_delivery(&mut self, key: LinkKey) -> Result<(), ProtocolError> {
+    pub(super) fn handle_delivery(
+        &mut self,
+        key: LinkKey,
+        elapsed_micros: u32,
+    ) -> Result<(), ProtocolError> {
         let index = self.links[key].socket_index;
+        self.links[key].send_pending_ack();
         self.context.unblock_socket(index);
-        self.context.egress.handle_delivery(index, self.context.now)
+        self.context
+            .egress
+            .handle_delivery(index, elapsed_micros, self.context.now)
     }
 
     /// Returns the frame, if any, that must follow the `length` bytes of the link's next write.

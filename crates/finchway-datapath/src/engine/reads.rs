@@ -115,7 +115,7 @@ impl Engine {
             | Frame::Heartbeat { .. }
             | Frame::AckRequest
             | Frame::DeliveryRequest
-            | Frame::Delivered
+            | Frame::Delivered { .. }
             | Frame::Rate { .. }
             | Frame::Create { .. } => {
                 unreachable!("the link handles these frames")
@@ -190,7 +190,7 @@ impl Engine {
                     self.context.unblock_socket(socket);
                 }
                 Frame::DeliveryRequest => self.answer_delivery_request(key),
-                Frame::Delivered => self.handle_delivery(key)?,
+                Frame::Delivered { elapsed_micros } => self.handle_delivery(key, elapsed_micros)?,
                 Frame::AckRequest => {
                     if !mem::replace(&mut is_ack_requested, true) {
                         self.links[key].send_pending_ack();

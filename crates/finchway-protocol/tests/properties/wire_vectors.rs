@@ -74,7 +74,12 @@ fn frames_match_their_vectors() {
         (Frame::Deactivate { circuit_id }, "11 ac02"),
         (Frame::Readmit { circuit_id }, "18 ac02"),
         (Frame::DeliveryRequest, "1c"),
-        (Frame::Delivered, "1d"),
+        (
+            Frame::Delivered {
+                elapsed_micros: 300,
+            },
+            "1d ac02",
+        ),
         (
             Frame::TimeoutWarning {
                 circuit_id,
