@@ -196,6 +196,9 @@ impl Egress {
     /// Charges the ACKs for `byte_count` received bytes.
     pub fn record_read(&mut self, index: usize, byte_count: usize, now: Instant) {
         let socket = get_socket(&mut self.sockets, index);
+        if socket.is_indirect {
+            socket.send_pending_ack();
+        }
         let ack_count = socket
             .acks
             .record_read(byte_count, socket.window.get_sample().mss, now);
@@ -285,7 +288,8 @@ impl Egress {
             .window
             .check_peer_rate(urgency, now)
             .and_then(|allowed_bytes| match &mut socket.delivery_window {
-                Some(window) => Ok(window.check_write(urgency, now)?.min(allowed_bytes)),
+                // A whole batch may put the peer's rate in debt.
+                Some(window) => window.check_write(urgency, now),
                 None => Ok(allowed_bytes),
             })
             .map_err(|retry_at| {

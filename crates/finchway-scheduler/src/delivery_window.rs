@@ -258,7 +258,7 @@ impl DeliveryWindow {
         MIN_WINDOW_BYTES.max(byte_count + self.compute_batch_bytes() as f64)
     }
 
-    fn compute_batch_bytes(&self) -> usize {
+    pub fn compute_batch_bytes(&self) -> usize {
         MIN_CONFIRMED_BYTES.max((self.get_rate() * BATCH_DURATION.as_secs_f64()) as usize)
     }
 }

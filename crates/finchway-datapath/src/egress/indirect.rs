@@ -18,6 +18,14 @@ impl Egress {
         get_socket(&mut self.sockets, index).is_timed = false;
     }
 
+    /// Returns the size of an indirect link's writes, which the pacer must not split, or 0.
+    pub fn compute_indirect_batch(&mut self, index: usize) -> usize {
+        let window = &get_socket(&mut self.sockets, index).delivery_window;
+        window
+            .as_ref()
+            .map_or(0, |window| window.compute_batch_bytes())
+    }
+
     /// Announces a link's next write, and returns whether it must end with a `DeliveryRequest`.
     pub fn request_delivery(&mut self, index: usize, byte_count: usize, now: Instant) -> bool {
         get_socket(&mut self.sockets, index).is_indirect

@@ -124,6 +124,12 @@ impl GatedSocket {
         self.window.get_sample().is_held_by_host() && self.uses_reno
     }
 
+    /// Under Nagle's algorithm, a proxy sends no more until this ACK.
+    pub fn send_pending_ack(&self) {
+        // A failure leaves the ACK to its timer.
+        let _ = self.stream.set_option(SocketOption::QuickAck);
+    }
+
     fn set_congestion_control(&mut self, selection: CongestionControl) {
         let mut names = selection.get_kernel_names().iter();
         let is_accepted = names.any(|name| {

@@ -21,8 +21,6 @@ impl Engine {
         {
             self.context.egress.stop_timing(index);
         }
-        // Under Nagle's algorithm, a proxy sends no more until this ACK.
-        self.links[key].send_pending_ack();
         let elapsed_micros = (self.context.egress).confirm_request(index, self.context.now);
         (self.links).send_control_frame(
             key,
@@ -37,7 +35,6 @@ impl Engine {
         elapsed_micros: u32,
     ) -> Result<(), ProtocolError> {
         let index = self.links[key].socket_index;
-        self.links[key].send_pending_ack();
         self.context.unblock_socket(index);
         self.context
             .egress
