@@ -295,7 +295,7 @@ impl<'a> Rounds<'a> {
         let substitutes = self.state.draw_substitute_caches(caches.is_empty());
         caches.extend(self.remove_excluded(substitutes));
         let list_addresses = |identity| {
-            let servers = settings.find_addresses(identity).into_iter();
+            let servers = settings.find_addresses(identity);
             servers.filter(|server| access.permits_address(server.address))
         };
         let mut identities = settings.get_identities();
