@@ -295,7 +295,7 @@ fn start_connector(
     data_directory: &DataDirectory,
 ) -> Result<Connector, ClientError> {
     settings.paths.access.validate()?;
-    let access = Access::start(settings.paths.access.clone(), data_directory.get_path());
+    let access = Access::start(*settings.paths.access.clone(), data_directory.get_path());
     Ok(Connector::for_client(access.map_err(ClientError::Io)?))
 }
 

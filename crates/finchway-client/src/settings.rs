@@ -52,7 +52,7 @@ pub struct PathSettings {
     /// These serve in no position.
     pub excluded_relays: Vec<Identity>,
     /// Bridges, a proxy, or the ports that a firewall passes. A reload cannot change it.
-    pub access: AccessSettings,
+    pub access: Box<AccessSettings>,
 }
 
 impl PathSettings {

@@ -225,7 +225,7 @@ impl KindConfig for ClientConfig {
         );
         let mut paths = PathSettings {
             isolation: client.isolation,
-            access: client.create_access_settings(file)?,
+            access: Box::new(client.create_access_settings(file)?),
             ..Default::default()
         };
         locate_invalid_setting(file, relays.apply_to(&mut paths, |_| None))?;
