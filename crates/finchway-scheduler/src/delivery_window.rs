@@ -55,7 +55,7 @@ pub struct DeliveryWindow {
     base_delay: WindowedMinimum<f64>,
     latest_round_trip: Option<Duration>,
     round: Round,
-    previous_path_round_trip: Duration,
+    previous_round: Round,
     /// The highest delivery rates of the current round and the full ones before it.
     rates: [f64; RATE_ROUND_COUNT],
     queueless_round_count: u32,
@@ -108,7 +108,7 @@ impl DeliveryWindow {
             base_delay: WindowedMinimum::new(DRAIN_INTERVAL.mul_f64(1.2), now),
             latest_round_trip: None,
             round: Round::new(0),
-            previous_path_round_trip: Duration::ZERO,
+            previous_round: Round::new(0),
             rates: [0.0; RATE_ROUND_COUNT],
             queueless_round_count: PROBE_ROUND_COUNTS[1],
             pacer: TokenBucket::new(0.0, 0.0, now),
@@ -227,19 +227,21 @@ impl DeliveryWindow {
 
     fn finish_round(&mut self) {
         let round = std::mem::replace(&mut self.round, Round::new(self.written_bytes));
-        self.previous_path_round_trip = round.path_round_trip;
         if round.is_full {
             self.rates.rotate_right(1);
             self.rates[0] = 0.0;
-            self.queueless_round_count = match round.min_queue_delay < BATCH_DURATION / 3 {
-                true => PROBE_ROUND_COUNTS[1].min(self.queueless_round_count + 1),
-                false => 0,
+            self.queueless_round_count = match round.min_queue_delay {
+                delay if delay.min(self.previous_round.min_queue_delay) >= TARGET_DELAY => 0,
+                // A batch's own transmission, or one round in the slow start of the proxy's TCP.
+                delay if delay >= TARGET_DELAY / 3 => self.queueless_round_count,
+                _ => PROBE_ROUND_COUNTS[1].min(self.queueless_round_count + 1),
             };
         }
+        self.previous_round = round;
     }
 
     fn get_path_round_trip(&self) -> Duration {
-        (self.round.path_round_trip).max(self.previous_path_round_trip)
+        (self.round.path_round_trip).max(self.previous_round.path_round_trip)
     }
 
     fn get_rate(&self) -> f64 {
