@@ -72,6 +72,8 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [user-control](user-control.md): A new identity, the list of streams, several listeners, and relays by name.
 - [run](run.md): A network namespace for any program, and what it hides of the host.
 - [datagrams](datagrams.md): UDP as records in a reliable stream, at the exit, in SOCKS5 and inside `finchway run`.
+- [restricted-networks](restricted-networks.md): Ports, proxies and bridges behind one function, and how a new client gets its first lists.
+- [indirect-links](indirect-links.md): A window for links whose `TCP_INFO` ends at a proxy.
 - [client-library](client-library.md): The client as a library, with the proxies on top.
 - [client-rules](client-rules.md): Reference for the retry rules and rate limits.
 - [circuit-building](circuit-building.md): Racing, probing and spares. **Partly replaced** by [paths-and-guards](paths-and-guards.md) and [standbys](standbys.md).

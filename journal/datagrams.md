@@ -57,6 +57,18 @@ The mosh test passed without that timeout too, probably because mosh changes its
 The ICMP error is sent only if the flow never opened. After a lost exit it would make a connected socket fail although the next datagram works.
 Port 443 is left to the kernel's own refusal, so that a browser causes no message for each site.
 
+## One client's share of an exit
+
+The 1,024 flows were a pool in which one holder gets 7/8 of what is free. But the holder was a circuit, which has at most 256 streams and costs nothing, so one client's circuits took all of them, and the exit refused everybody else.
+
+| Option | Result |
+|---|---|
+| A lower limit per circuit | Rejected on paper. It only raises the number of circuits needed, and limits an honest run at an idle exit |
+| A limit per previous hop | Rejected on paper. A client chooses its middles, and would exclude everybody who shares one |
+| Eviction from the circuits with the most flows | Chosen. A flow survives eviction, with a new source port. A circuit evicts only from one that has at least two more, so shares settle |
+
+With one flow on each of 1,024 circuits, nobody has more than another. So a circuit's first flow always evicts, and takes the least recently used flow.
+
 ## Measurements
 
 `symmetric-50:call` has four calls of 50 datagrams a second, of 160 to 200 bytes, beside the 40 downloads and 40 chat streams. The figures are round trips in virtual time; the idle median is 76 ms.
