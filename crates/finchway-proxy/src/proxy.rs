@@ -1,6 +1,14 @@
 //! The listeners, and the hand-over of their requests to a client.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use finchway_client::{ClientCore, IsolationToken, SocketHandover, StreamOptions};
 use tokio::{
@@ -12,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     association::serve_association,
     lookup::serve_lookup,
-    request::{Command, Request, reject_request},
+    request::{Command, Protocol, Request, reject_request},
     router::create_slots,
     server::serve_proxy,
     tasks::TaskGroup,
@@ -31,6 +39,7 @@ pub struct Proxy {
 struct RequestHandler {
     client: ClientCore,
     tasks: TaskGroup,
+    replies_early: AtomicBool,
 }
 
 impl Proxy {
@@ -45,6 +54,7 @@ impl Proxy {
             handler: Arc::new(RequestHandler {
                 client,
                 tasks: tasks.clone(),
+                replies_early: AtomicBool::new(false),
             }),
         };
         for listener in listeners {
@@ -65,6 +75,16 @@ impl Proxy {
 
     pub fn get_addresses(&self) -> &[SocketAddr] {
         &self.addresses
+    }
+
+    /// With `is_enabled`, later SOCKS and `CONNECT` requests get their success reply before the exit has
+    /// connected. That saves one of the two round trips to the first byte.
+    ///
+    /// It is off by default, because a failure to connect then reaches the application as a reset
+    /// without a cause. Turn it on for programs that speak first and need no cause, such as browsers.
+    /// See `journal/early-reply.md`.
+    pub fn set_early_replies(&self, is_enabled: bool) {
+        (self.handler.replies_early).store(is_enabled, Ordering::Relaxed);
     }
 
     /// Stops accepting connections, shuts the client down, and answers the pending requests.
@@ -124,6 +144,15 @@ impl RequestHandler {
         let mut stream = self
             .client
             .connect_socket(&target.host, target.port, &options, handover);
+        // `finchway connect` prints the cause of a failure, and a plain HTTP request needs no reply to be sent.
+        if self.replies_early.load(Ordering::Relaxed)
+            && matches!(
+                protocol,
+                Protocol::Socks4 | Protocol::Socks5 | Protocol::HttpConnect
+            )
+        {
+            stream.reply_early();
+        }
         if let Some(departure) = request.departure {
             tokio::select! {
                 _ = stream.wait_for_result() => {}

@@ -61,6 +61,12 @@ impl ClientCore {
 }
 
 impl SocketStream {
+    /// Writes the success reply now, so that the application's first data accompanies the request.
+    /// A later failure resets the socket. This does nothing if the client has rejected the request.
+    pub fn reply_early(&mut self) {
+        self.task.iter_mut().for_each(StreamTask::reply_early);
+    }
+
     /// Returns once the destination has accepted the connection, or the stream has failed. Cancel-safe.
     pub async fn wait_until_open(&mut self) -> Result<(), StreamFailure> {
         if let Some(task) = &mut self.task

@@ -94,6 +94,10 @@ impl StreamTask {
         }
     }
 
+    pub fn reply_early(&mut self) {
+        self.stream.reply_early();
+    }
+
     pub fn stop_receiving(&self, is_orderly: bool) {
         self.stream.stop_receiving(is_orderly);
     }
@@ -167,7 +171,7 @@ impl StreamTask {
                 self.stream.attach_to(&circuit);
                 self.attach_count += 1;
             }
-            StreamCommand::ReplyEarly => self.stream.reply_early(),
+            StreamCommand::ReplyEarly => self.reply_early(),
             StreamCommand::Abandon(error) => {
                 self.stream.abandon();
                 self.progress.record_result(Err(error));

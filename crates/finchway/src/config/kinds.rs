@@ -139,6 +139,9 @@ pub struct ClientConfig {
     control_socket: Option<PathBuf>,
     #[serde(default)]
     onion_alias: bool,
+    /// See [`finchway_proxy::Proxy::set_early_replies`] for its gain and why it is off.
+    #[serde(default)]
+    early_socks_reply: bool,
     reachable_ports: Option<Vec<u16>>,
     #[serde(default, deserialize_with = "deserialize_authorities")]
     fallback_caches: Vec<AuthorityAddress>,
@@ -188,6 +191,7 @@ pub struct ClientDaemonSettings {
     pub control_socket: Option<PathBuf>,
     pub metrics_port: Option<u16>,
     pub onion_alias: bool,
+    pub early_socks_reply: bool,
 }
 
 impl KindConfig for ClientConfig {
@@ -264,6 +268,7 @@ impl KindConfig for ClientConfig {
             control_socket: (client.control_socket.as_ref()).map(|path| file.resolve_path(path)),
             metrics_port: config.common.metrics_listen.map(|address| address.0.port()),
             onion_alias: client.onion_alias,
+            early_socks_reply: client.early_socks_reply,
         })
     }
 

@@ -100,6 +100,7 @@ impl Daemon for Client {
             HiddenServices::start(client.core.clone(), data_directory, &settings.services);
         client.services = Some(services?);
         client.core.set_onion_alias(settings.onion_alias);
+        client.proxy.set_early_replies(settings.early_socks_reply);
         if let Some(path) = &settings.control_socket {
             let proxy_ports = client.proxy.get_addresses().iter().map(SocketAddr::port);
             let own_ports = proxy_ports.chain(settings.metrics_port).collect();
@@ -149,6 +150,7 @@ impl Daemon for Client {
         let entries = services.load_entries(&settings.services)?;
         self.core.reload(&settings.core)?;
         self.core.set_onion_alias(settings.onion_alias);
+        self.proxy.set_early_replies(settings.early_socks_reply);
         if pins != *current_pins {
             pins.save(data_directory)?;
             *current_pins = pins;

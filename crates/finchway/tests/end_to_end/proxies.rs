@@ -2,12 +2,13 @@
 
 use std::{
     fs,
-    io::{BufRead, BufReader, Read, Write},
-    net::SocketAddr,
+    io::{BufRead, BufReader, ErrorKind, Read, Write},
+    net::{Shutdown, SocketAddr},
     process::Command,
     time::Duration,
 };
 
+use rustix::process::Signal;
 use socket2::SockRef;
 
 use crate::support::*;
@@ -72,6 +73,50 @@ fn plain_http_and_socks4_carry_downloads_and_uploads() {
                 .read_output(),
         );
     }
+}
+
+#[test]
+fn early_reply_carries_transfers_and_turns_a_failed_connection_into_a_reset() {
+    let (server, closed_port) = (
+        start_http_server("127.0.0.1"),
+        ReservedPort::reserve().unwrap(),
+    );
+    let testnet = Testnet::start_minimal();
+    reload_config(testnet.get_node("client0"), "early_socks_reply = true", 0);
+    let closed_url = format!("http://{}/", closed_port.address);
+    for scheme in ["socks5h", "socks4a", "http"] {
+        let url = format!("http://{server}/payload");
+        assert_is_payload(&testnet.create_curl_command(scheme, &url).read_output());
+        // The status is 52 after an end of file, and the reset can meet a send or a receive.
+        let output = testnet
+            .create_curl_command(scheme, &closed_url)
+            .output()
+            .unwrap();
+        assert!(matches!(output.status.code(), Some(55 | 56)), "{output:?}");
+        assert!(!String::from_utf8_lossy(&output.stderr).contains("502"));
+    }
+
+    // The reply arrives although the exit cannot act, and a half-close does not hide the reset.
+    let exit_pid = testnet.get_node("exit0").pid;
+    for is_half_closed in [false, true] {
+        send_signal(exit_pid, Signal::STOP);
+        let stream = testnet.open_stream(closed_port.address);
+        if is_half_closed {
+            stream.shutdown(Shutdown::Write).unwrap();
+        }
+        send_signal(exit_pid, Signal::CONT);
+        assert_eq!(
+            read_until_end(stream),
+            (vec![], Err(ErrorKind::ConnectionReset))
+        );
+    }
+
+    // The client's own rejections, and `finchway connect`, still state their cause.
+    let reply = exchange_bytes(&testnet, b"CONNECT a.onion:80 HTTP/1.1\r\n\r\n");
+    assert!(reply.starts_with(b"HTTP/1.1 502 "));
+    let mut command = testnet.create_connect_command("127.0.0.1", closed_port.address.port());
+    let output = command.output().unwrap();
+    assert_contains(&String::from_utf8_lossy(&output.stderr), "refused");
 }
 
 #[test]
