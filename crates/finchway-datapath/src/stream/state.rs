@@ -21,6 +21,7 @@ pub use self::saved::SavedStream;
 use crate::{
     history::{Event, History, StreamChange, StreamOffsets, derive_stream_name},
     memory::{Charge, MemoryAccount},
+    socket::Readiness,
     stream::{
         attachment::{Attachment, AttachmentPhase},
         client_end::ClientEnd,
@@ -166,6 +167,16 @@ impl StreamState {
         !is_partial
             && (self.sender.is_ended() || self.is_draining())
             && self.receiver.get_unacknowledged_bytes() > 0
+    }
+
+    /// Takes an event of the local connection. The server's TCP raises one when it acknowledges the
+    /// FIN, which the client would otherwise learn only after [`Self::run_timers`].
+    pub fn handle_readiness(&mut self, readiness: Readiness) {
+        let connection = self.connection.as_mut().expect("the socket is registered");
+        connection.handle_readiness(readiness);
+        self.is_acknowledgement_due |= self.receiver.is_end_delivered()
+            && self.receiver.get_unacknowledged_bytes() > 0
+            && connection.read_unconfirmed_bytes() == 0;
     }
 
     fn needs_stop(&self) -> bool {

@@ -573,6 +573,20 @@ fn reply_after_transfer([get_sender, get_receiver]: [Accessor; 2]) -> Case {
 }
 
 #[test]
+fn end_of_file_is_acknowledged_without_a_timer() {
+    for phase_ms in [0, 50, 100, 150] {
+        let mut case = reply_after_transfer(DOWNLOAD);
+        get_application(&mut case).is_reading = true;
+        run_for(&mut case, SECOND + Duration::from_millis(phase_ms));
+        assert_eq!(count_streams(&case), 2);
+        get_application(&mut case).write_limit = usize::MAX;
+        case.run_until(|case| get_server(case).has_read_end);
+        run_for(&mut case, Duration::from_millis(20));
+        assert_eq!(count_streams(&case), 0);
+    }
+}
+
+#[test]
 fn killed_node_sends_no_reset_for_input_that_has_just_arrived() {
     for node in [CLIENT, EXIT] {
         for direction @ [_, get_receiver] in [DOWNLOAD, UPLOAD] {

@@ -127,7 +127,8 @@ impl Wire {
         let is_end = sender.has_sent_end
             && sender.unacknowledged.is_empty()
             && !mem::replace(&mut receiver.has_received_end, true);
-        sender.has_event |= byte_count > 0 && mem::take(&mut sender.waits_for_space);
+        // Linux reports the change of state that the acknowledgement of a FIN causes.
+        sender.has_event |= (byte_count > 0 && mem::take(&mut sender.waits_for_space)) || is_end;
         receiver.has_event |= byte_count > 0 || is_end;
         byte_count > 0 || is_end
     }

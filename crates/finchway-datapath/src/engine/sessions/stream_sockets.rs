@@ -88,11 +88,7 @@ impl Sessions {
         context: &mut Context,
     ) {
         context.unblock_socket(index);
-        let connection = self.streams[key]
-            .connection
-            .as_mut()
-            .expect("the socket is registered");
-        connection.handle_readiness(readiness);
+        self.streams[key].handle_readiness(readiness);
         self.deliver_stream_data(key, forwarder, context);
     }
 
