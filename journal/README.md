@@ -68,6 +68,8 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 ## Client
 
 - [paths-and-guards](paths-and-guards.md): Two guards, lasting paths and the client's state machine.
+- [fastest-middle](fastest-middle.md): Comparing a path's middles for interactive streams, avoiding slow relays, and why the median gains little.
+- [early-reply](early-reply.md): Round trips to the first byte in each interface, the early SOCKS reply, and the exit status of `connect`.
 - [pool-states](pool-states.md): Explicit states in the pool, and one order of routes.
 - [user-control](user-control.md): A new identity, the list of streams, several listeners, and relays by name.
 - [run](run.md): A network namespace for any program, and what it hides of the host.

@@ -106,3 +106,22 @@ The first seed also had refusals of 33 ms at p99, not traced either.
 We had reasoned that a move gains a chat nothing. In [random networks](random-faults.md) it does: after the near guard of seed 17 was cut off for 7 s, the chats stayed on the distant one, and their median went from 144 to 231 ms for good.
 A former primary takes its streams back if it is shorter, but a teardown leaves none. So the group remembers its first route's round trip, and any stream returns if its present route is over 5 ms longer.
 Returning every stream would double the moves after an outage for no gain. A relay that delays a stream can send it only back to where it started. This change was not measured alone.
+
+## A return into a route that has just failed
+
+We traced every move in nine runs of the first 20 to 24 s of `failover`. Four had a gap over 900 ms, with three causes:
+
+| Gap, ms | Sequence | Change |
+|---|---|---|
+| 959, 1,904 | The home route failed 110 and 160 ms *before* the return. The far end never got the request, and kept sending on the previous circuit. The client discarded that data, so that circuit counted as stalled until the stream's window was used up | Until a voluntary move is confirmed, the stream takes its previous circuit's data. An overdue return is then reversed like any other move, which deletes its exemption |
+| 1,464 | A false stall 0.55 s after the return took the second of two moves. The real fault, 0.4 s later, found none left | A return is not charged to the limit. It needs a full budget and a stall before it, so it stays bounded |
+| 1,018 | A transfer left its working home route for a standby that was cut off | See below |
+
+A transfer now also keeps its tolerated gap when it returns to a rebuilt circuit, where it started at 1.2 s. What makes a move a return is the circuit that it leaves: one of its own, that still delivers.
+
+Taking the previous circuit's data has a cost. The far end repeats it, about a round trip's worth, and the application sees nothing new meanwhile. It never has fewer bytes than before, but one gap reached 797 ms on a home route that was briefly at the progress floor.
+
+Not built:
+
+- **Probing the home route just before the return.** It leaves the same gap for any fault within the following round trip.
+- **Holding that data back, and dropping it at the confirmation.** It has neither cost, but needs a second receive buffer, outside the memory limit.

@@ -23,6 +23,7 @@ mod paths;
 mod placement;
 mod rejections;
 mod retry_budget;
+mod route_comparison;
 mod shedding;
 mod state;
 mod stream;

@@ -73,6 +73,8 @@ pub enum CircuitCommand {
     SendMessage(ControlMessage),
     /// Names another circuit of this client to the same far end, which then reports stalls over it.
     SetStandby(Address),
+    /// Measures the round trip of a client's finished circuit.
+    Probe,
     /// Lets the circuit close once it has been without a stream for a few seconds.
     Release,
     /// Closes the circuit unless a stream is attached to it.

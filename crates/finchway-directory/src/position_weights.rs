@@ -17,6 +17,12 @@ const MIN_SHARE: f64 = 1e-4;
 /// Draws from the whole position, in O(log n) each, before a pass over it in O(n).
 const MAX_REJECTED_DRAWS: usize = 16;
 
+/// A relay is *slow* in a position if its weight is below 10 Mbit/s, below that position's weighted
+/// median divided by [`SLOW_MEDIAN_DIVISOR`], and within its lightest [`MAX_SLOW_SHARE`].
+const SUFFICIENT_WEIGHT: u32 = 1250;
+const SLOW_MEDIAN_DIVISOR: u32 = 4;
+const MAX_SLOW_SHARE: f64 = 0.02;
+
 #[derive(Debug)]
 pub struct PositionWeights([Option<Candidates>; 3]);
 
@@ -25,6 +31,8 @@ struct Candidates {
     /// Each candidate's index in the view, and its weight in this position.
     weights: Vec<(usize, f64)>,
     distribution: WeightedIndex<f64>,
+    /// A relay whose whole weight is lower is slow.
+    slow_threshold: u32,
 }
 
 impl PositionWeights {
@@ -51,6 +59,7 @@ impl PositionWeights {
             let weights: Vec<_> = weights.collect();
             let distribution = WeightedIndex::new(weights.iter().map(|(_, weight)| weight)).ok()?;
             Some(Candidates {
+                slow_threshold: compute_slow_threshold(entries, &weights),
                 weights,
                 distribution,
             })
@@ -59,6 +68,10 @@ impl PositionWeights {
 
     pub fn has_every_position(&self) -> bool {
         self.0.iter().all(Option::is_some)
+    }
+
+    pub fn is_slow(&self, entry: &Entry, role: Role) -> bool {
+        (self.0[role as usize].iter()).any(|candidates| entry.weight < candidates.slow_threshold)
     }
 
     /// Draws by weight among the indexes that have `role` and satisfy `is_eligible`.
@@ -71,6 +84,7 @@ impl PositionWeights {
         let Candidates {
             weights,
             distribution,
+            ..
         } = self.0[role as usize].as_ref()?;
         let draws = distribution.sample_iter(&mut *rng).take(MAX_REJECTED_DRAWS);
         draws
@@ -85,6 +99,23 @@ impl PositionWeights {
                 Some(*index)
             })
     }
+}
+
+/// `weights` has the indexes in `entries` of one position's relays, and their weights in it.
+fn compute_slow_threshold(entries: &[Entry], weights: &[(usize, f64)]) -> u32 {
+    let mut weights = weights.to_vec();
+    weights.sort_unstable_by_key(|(index, _)| entries[*index].weight);
+    let total: f64 = weights.iter().map(|(_, weight)| weight).sum();
+    let find_quantile = |share: f64| {
+        let mut sum = 0.0;
+        let candidate = weights.iter().find(|(_, weight)| {
+            sum += weight;
+            sum > share * total
+        });
+        candidate.map_or(0, |(index, _)| entries[*index].weight)
+    };
+    (find_quantile(MAX_SLOW_SHARE).min(find_quantile(0.5) / SLOW_MEDIAN_DIVISOR))
+        .min(SUFFICIENT_WEIGHT)
 }
 
 /// How relays with several roles divide their weight.

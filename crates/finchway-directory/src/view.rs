@@ -163,6 +163,12 @@ impl NetworkView {
             .is_some_and(|entry| self.guard_thresholds.is_eligible(entry))
     }
 
+    /// Returns whether a relay is far slower than most in `role`. Such relays have little weight in all.
+    pub fn is_slow(&self, identity: &Identity, role: Role) -> bool {
+        self.get_entry(identity)
+            .is_some_and(|entry| self.position_weights.is_slow(entry, role))
+    }
+
     /// Returns whether a relay was first listed in this hour or the previous one.
     pub fn is_newly_listed(&self, identity: &Identity) -> bool {
         self.get_entry(identity).is_some_and(|entry| {

@@ -179,9 +179,9 @@ impl Prober {
     }
 
     /// Like [`Self::expect_bulk`], for a transfer that has moved here. Its rate is not known yet,
-    /// unless it returns to this circuit with the `previous_gaps` of one that still worked.
+    /// unless it returns to this route with the `previous_gaps` of a circuit that still worked.
     pub fn expect_transfer(&mut self, previous_gaps: Option<BulkGaps>, now: Instant) {
-        self.bulk_gaps = (self.last_bulk_input_at.and(previous_gaps))
+        self.bulk_gaps = previous_gaps
             .map(|gaps| self.bulk_gaps.predict_return_gaps(gaps))
             .unwrap_or_default();
         self.transfer_moved_at = Some(now);

@@ -335,6 +335,7 @@ impl Executor {
             Effect::Build(order) => self.start_build(order),
             Effect::CloseCircuit(id) => self.get_circuit(id).close(),
             Effect::ReleaseCircuit(id) => drop(self.circuits.remove(&id)),
+            Effect::ProbeCircuit(id) => self.get_circuit(id).send_probe(),
             Effect::SetStandby { primary, standby } => {
                 tracing::debug!(primary, standby, "circuits paired");
                 self.get_circuit(primary)

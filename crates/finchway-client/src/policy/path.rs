@@ -17,7 +17,7 @@ use super::{
 use crate::{
     error::StreamError,
     random::create_rng,
-    route::{ExitTarget, Hop, Relay, Step},
+    route::{ExitTarget, Hop, Relay, Route, Step},
 };
 
 const MIDDLE_COUNT: usize = 3;
@@ -69,6 +69,8 @@ pub struct Path {
     backup_exits: Vec<Identity>,
     backup_draw_limit: TokenBucket,
     slow_move_times: Vec<Instant>,
+    /// The results of comparisons among the middles, at most one for each guard and exit.
+    fastest_routes: Vec<Route>,
 }
 
 /// The inputs of a path's choices.
@@ -113,6 +115,7 @@ impl Path {
             backup_exits: Vec::new(),
             backup_draw_limit: TokenBucket::new(DRAWS_PER_SECOND, DRAW_BURST_SIZE, now),
             slow_move_times: Vec::new(),
+            fastest_routes: Vec::new(),
         }
     }
 
@@ -153,6 +156,25 @@ impl Path {
         let is_new = !is_ongoing && self.has_slow_move(now);
         self.slow_move_times.extend(is_new.then_some(now));
         is_ongoing || is_new
+    }
+
+    /// Records that no other middle is faster between the guard and the exit of `route`.
+    pub fn record_fastest_route(&mut self, route: Route) {
+        let (guard, exit) = (
+            route.get_relay(HopRole::Guard),
+            route.get_relay(HopRole::Exit),
+        );
+        self.fastest_routes
+            .retain(|other| !has_ends(other, guard, exit));
+        self.fastest_routes.push(route);
+    }
+
+    pub(super) fn find_fastest_route(&self, guard: &Relay, exit: &Relay) -> Option<&Route> {
+        (self.fastest_routes.iter()).find(|route| has_ends(route, guard, exit))
+    }
+
+    pub(super) fn iter_middles<'a>(&self, relays: &'a Relays) -> impl Iterator<Item = &'a Relay> {
+        (self.middles.iter()).filter_map(|middle| relays.get_relay(middle, Role::Middle))
     }
 
     /// Returns the path's first exit that suits `target`, and draws one only if none does.
@@ -359,10 +381,7 @@ impl Path {
             }
             self.middles.push(middle);
         }
-        let middles = self.middles.iter();
-        middles
-            .filter_map(|middle| relays.get_relay(middle, Role::Middle))
-            .collect()
+        self.iter_middles(relays).collect()
     }
 
     /// Adds a middle, if one is due for a resume at `exit` after `wait`. It is one of `working_middles`,
@@ -431,14 +450,23 @@ impl Path {
             is_suitable(exit) && middles.all(|middle| relays.can_link(middle, exit))
         };
         let any_exit = context.draw_relay(Role::Exit, &is_suitable)?;
+        // A slow exit serves only a path whose first exit does not.
+        let is_preferred = |exit: &RelayRecord| {
+            suits_middles(exit) && !(self.exits.is_empty() && relays.is_slow(exit, Role::Exit))
+        };
         let exit = context
-            .draw_relay(Role::Exit, suits_middles)
+            .draw_relay(Role::Exit, is_preferred)
             .unwrap_or(any_exit);
         self.draw_limit.charge_tokens(1.0, context.now);
         self.exits.truncate(MAX_EXIT_COUNT - 1);
         self.exits.push(exit.identity);
         Some(exit)
     }
+}
+
+fn has_ends(route: &Route, guard: &Relay, exit: &Relay) -> bool {
+    route.get_relay(HopRole::Guard).identity == guard.identity
+        && route.get_relay(HopRole::Exit).identity == exit.identity
 }
 
 impl<'a> Context<'a> {

@@ -67,6 +67,11 @@ impl Relays {
         }
     }
 
+    /// Returns whether new streams avoid `relay` in `role`. They avoid none that the user has named.
+    pub fn is_slow(&self, relay: &RelayRecord, role: Role) -> bool {
+        self.get_restriction(role).is_empty() && self.view.is_slow(&relay.identity, role)
+    }
+
     /// Returns whether `second` may follow `first` in a circuit.
     pub fn can_link(&self, first: &RelayRecord, second: &RelayRecord) -> bool {
         self.view.are_independent(first, second) && second.find_address_from(first).is_some()

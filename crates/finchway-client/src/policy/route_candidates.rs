@@ -57,6 +57,17 @@ impl<'a> RouteCandidates<'a> {
         if let Some(first_index) = request.rotation.checked_rem(middles.len()) {
             middles.rotate_left(first_index);
         }
+        if request.prefers_low_latency {
+            let fastest = (guards.first().zip(exits.first()))
+                .and_then(|(guard, exit)| path.find_fastest_route(guard, exit))
+                .map(|route| route.get_relay(HopRole::Middle).identity);
+            middles.sort_by_key(|middle| {
+                (
+                    relays.is_slow(middle, Role::Middle),
+                    Some(middle.identity) != fastest,
+                )
+            });
+        }
         let detours = request.detours.iter();
         Self {
             relays,

@@ -29,6 +29,8 @@ pub struct RouteRequest<'a> {
     pub is_resume: bool,
     /// The far end has the streams, and so admits the circuit even while it drains.
     pub is_standby: bool,
+    /// Among equal routes, the fastest known middle precedes that of `rotation`, and slow ones come last.
+    pub prefers_low_latency: bool,
     /// The relays that may go between a middle and the exit, which has the streams already.
     pub detours: &'a [Identity],
     /// Leaves the probes of failed relays to builds with a shorter delay.

@@ -334,6 +334,32 @@ impl Policy {
         routes
     }
 
+    /// Returns `route` with each other middle of `path` that could replace its own. Returns none if
+    /// a comparison has already found `route` to be the fastest.
+    pub fn list_candidate_routes(&self, path: &Path, route: &Route, now: Instant) -> Vec<Route> {
+        let [guard, middle, exit] = DIRECT_ROLES.map(|role| route.get_relay(role));
+        let fastest_route = path.find_fastest_route(guard, exit);
+        if route.has_detour() || fastest_route.is_some_and(|other| other.has_same_relays(route)) {
+            return Vec::new();
+        }
+        // No standby is disjoint from a route whose middle is the other guard.
+        let is_candidate = |other: &&Relay| {
+            other.identity != middle.identity
+                && self.get_link_state(&other.identity).is_none()
+                && !self.relays.is_slow(other, Role::Middle)
+                && self.relays.can_join([guard, other, exit])
+        };
+        (path.iter_middles(&self.relays).filter(is_candidate))
+            .map(|other| Route::new([guard, other, exit], route.endpoint.clone()))
+            .filter(|other| {
+                self.health
+                    .compute_penalty(other.iter_steps(), now)
+                    .failure_count
+                    == 0
+            })
+            .collect()
+    }
+
     /// Returns whether a relay or link of `step` had been failing.
     pub fn record_handshake(&mut self, step: Step) -> bool {
         self.health.record_success(step)

@@ -21,7 +21,9 @@ const STANDBY_REPLACEMENT_DELAY: Duration = Duration::from_secs(60);
 /// Each move resends data. Without a limit, a congested far end would provoke ever more of them.
 const MOVE_BURST_SIZE: f64 = 2.0;
 const MOVES_PER_SECOND: f64 = 0.5;
-const MIN_RETURN_GAIN: Duration = Duration::from_millis(5);
+/// A route counts as shorter if it saves this time, and this part of the longer one's round trip.
+const MIN_GAIN: Duration = Duration::from_millis(5);
+const MIN_GAIN_DIVISOR: u32 = 20;
 const MOVE_MARGIN: Duration = Duration::from_millis(100);
 /// When two disjoint circuits stall, two relays have failed or an end is congested. A third circuit
 /// helps only in the first case, so both stalls must last this long, and it is built at most this often.
@@ -166,7 +168,21 @@ impl CircuitSet {
     pub fn has_shorter_home_route(&self) -> bool {
         let home = self.home_route.as_ref().and_then(HomeRoute::get_round_trip);
         let current = self.primary.as_ref().and_then(|primary| primary.round_trip);
-        (home.zip(current)).is_some_and(|(home, current)| home + MIN_RETURN_GAIN < current)
+        is_shorter(home, current)
+    }
+
+    /// Returns the primary if it is healthy and has the home route.
+    pub fn get_home_primary(&self) -> Option<&Circuit> {
+        let home_route = self.home_route.as_ref()?;
+        (self.primary.as_ref())
+            .filter(|primary| primary.is_healthy() && home_route.has_relays_of(&primary.route))
+    }
+
+    /// Makes the streams move to the route of `circuit`, as they return after an outage.
+    pub fn replace_home_route(&mut self, circuit: &Circuit, now: Instant) {
+        self.home_route = Some(HomeRoute::new(circuit.route.clone(), circuit.round_trip));
+        self.record_route_failure(&circuit.route, now);
+        self.start_return(now);
     }
 
     /// Returns the route to which the streams are returning, if no circuit has it.
@@ -302,8 +318,14 @@ impl CircuitSet {
             });
         }
         if may_move || (!is_delayed && now < self.brief_stall_deadline) {
-            if previous_id.is_some_and(|id| id != circuits[0].id) {
-                self.move_limit.charge_tokens(1.0, now);
+            if let Some(previous) = circuits[1..]
+                .iter()
+                .find(|other| Some(other.id) == previous_id)
+            {
+                // A return follows a charged move, and must leave enough for a false stall and a real one.
+                if circuits[0].get_rank() < previous.get_rank() {
+                    self.move_limit.charge_tokens(1.0, now);
+                }
                 // A new circuit has no round-trip sample yet.
                 let round_trip = circuits.iter().find_map(|circuit| circuit.round_trip);
                 self.brief_stall_deadline = now + MOVE_MARGIN + 2 * round_trip.unwrap_or_default();
@@ -313,16 +335,17 @@ impl CircuitSet {
                     .get_return_time(primary, standby, kind, now)
                     .is_some_and(|time| time <= now)
             {
-                self.move_deadline = None;
+                if self.move_deadline.take().is_some() {
+                    self.record_route_failure(&primary.route, now);
+                }
                 std::mem::swap(primary, standby);
             }
         }
         let primary = self.primary.insert(circuits.remove(0));
         let home_route = (self.home_route)
             .get_or_insert_with(|| HomeRoute::new(primary.route.clone(), primary.round_trip));
-        if primary.is_healthy() && home_route.record_primary(&primary.route, now) {
-            // Only a stall reverses this move. The previous circuit is healthy, and would win any race.
-            self.move_deadline = None;
+        if primary.is_healthy() {
+            home_route.record_primary(&primary.route, now);
         }
         circuits.sort_by_key(|circuit| {
             (
@@ -422,6 +445,10 @@ impl Circuit {
         self.is_healthy() && !self.was_slow
     }
 
+    pub fn is_shorter_than(&self, round_trip: Option<Duration>) -> bool {
+        is_shorter(self.round_trip, round_trip)
+    }
+
     pub fn get_status(
         &self,
         state: CircuitState,
@@ -443,9 +470,7 @@ impl Circuit {
     }
 
     fn is_shorter_former_primary(&self, primary: &Self) -> bool {
-        let round_trips = primary.round_trip.zip(self.round_trip);
-        self.active_at.is_some()
-            && round_trips.is_some_and(|(current, previous)| previous + MIN_RETURN_GAIN < current)
+        self.active_at.is_some() && self.is_shorter_than(primary.round_trip)
     }
 
     fn get_rank(&self) -> CircuitRank {
@@ -456,4 +481,10 @@ impl Circuit {
             has_detour: self.has_detour(),
         }
     }
+}
+
+/// Returns whether both round trips are known, and `first` is worth a move from `second`.
+fn is_shorter(first: Option<Duration>, second: Option<Duration>) -> bool {
+    (first.zip(second))
+        .is_some_and(|(first, second)| first + MIN_GAIN.max(second / MIN_GAIN_DIVISOR) < second)
 }

@@ -15,7 +15,7 @@ use super::{
     event::{CircuitEvent, CircuitId, Effect, StreamId},
     fallback,
     group::{Group, GroupId, GroupKind},
-    placement, shedding,
+    placement, route_comparison, shedding,
     state::{State, Timer},
     streams,
 };
@@ -28,6 +28,9 @@ use crate::{
 const MAX_REPORT_DELAY: Duration = Duration::from_secs(5);
 
 pub fn handle_event(state: &mut State, id: CircuitId, event: CircuitEvent) {
+    if state.comparisons.has_candidate(id) {
+        return route_comparison::handle_candidate_event(state, id, event);
+    }
     let Some(group_id) = state.groups.find_owner(id) else {
         return builds::handle_diagnostic_event(state, id, event);
     };

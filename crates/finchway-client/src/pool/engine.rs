@@ -11,7 +11,7 @@ use super::{
     builds, circuits, dormancy,
     event::{CircuitEvent, Effect, Event},
     links::GuardLinks,
-    paths,
+    paths, route_comparison,
     state::{State, Timer},
     streams,
 };
@@ -129,6 +129,7 @@ impl Pool {
         while let Some(timer) = self.state.timers.pop_expired(now) {
             match timer {
                 Timer::Maintenance => self.run_maintenance(now),
+                Timer::Comparison => route_comparison::start_next_comparison(&mut self.state),
                 Timer::Stream(id) => streams::update_stream(&mut self.state, id),
                 Timer::Move(id) => circuits::update_group(&mut self.state, id, None),
                 Timer::Return(id) => builds::return_to_home_route(&mut self.state, id),

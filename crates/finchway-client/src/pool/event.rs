@@ -125,6 +125,8 @@ pub enum Effect {
     ReleaseCircuit(CircuitId),
     /// Closes the circuit at once, ahead of its queued cells.
     CloseCircuit(CircuitId),
+    /// Requests a [`CircuitEvent::RoundTrip`] of a circuit without streams.
+    ProbeCircuit(CircuitId),
     SetStandby {
         primary: CircuitId,
         standby: CircuitId,

@@ -256,6 +256,7 @@ impl Group {
                 .collect(),
             is_resume: priority.is_resume(),
             is_standby,
+            prefers_low_latency: !is_standby && self.kind != GroupKind::Bulk,
             detours: match !is_standby || self.circuits.needs_detour_standby() {
                 true => &self.detours,
                 false => &[],

@@ -92,6 +92,10 @@ impl GroupTable {
         now: Instant,
     ) {
         (self[id].builds).insert_build(circuit_id, route, hop_count, now);
+        self.insert_owner(id, circuit_id);
+    }
+
+    pub fn insert_owner(&mut self, id: GroupId, circuit_id: CircuitId) {
         self.owners.insert(circuit_id, id);
     }
 

@@ -1,13 +1,12 @@
-//! The route on which a group's streams started, and when they return to it.
+//! The route on which a group's streams belong, and when they return to it.
+//!
+//! That is the route on which they started, until a comparison finds a faster middle for it.
 //!
 //! A fault moves all transfers to the relays that still work, where they would stay and share
 //! less bandwidth. Returning restores their spread without measuring a route, so no relay can steer
 //! it. Other streams return only if their new route is longer. See `journal/home-routes.md`.
 
-use std::{
-    mem,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use crate::{backoff::add_jitter, route::Route};
 
@@ -35,7 +34,8 @@ pub struct HomeRoute {
 enum HomeState {
     /// The streams use the route, or have left it although it works.
     Intact { returned_at: Option<Instant> },
-    /// A circuit over the route was torn down, had a hop that is shutting down, or stalled.
+    /// A circuit over the route was torn down, had a hop that is shutting down, or stalled. A
+    /// route that has replaced another also starts in this state.
     Failed,
     /// As `Failed`, and the streams move as soon as a healthy circuit has the route.
     Returning,
@@ -51,6 +51,10 @@ impl HomeRoute {
             failed_at: None,
             round_trip,
         }
+    }
+
+    pub fn has_relays_of(&self, route: &Route) -> bool {
+        self.route.has_same_relays(route)
     }
 
     pub fn get_round_trip(&self) -> Option<Duration> {
@@ -102,14 +106,12 @@ impl HomeRoute {
         }
     }
 
-    /// Records that the streams are on a healthy circuit over `route`. Returns whether that
-    /// completes a return.
-    pub fn record_primary(&mut self, route: &Route, now: Instant) -> bool {
-        if !self.route.has_same_relays(route) || matches!(self.state, HomeState::Intact { .. }) {
-            return false;
+    /// Records that the streams are on a healthy circuit over `route`.
+    pub fn record_primary(&mut self, route: &Route, now: Instant) {
+        if self.route.has_same_relays(route) && !matches!(self.state, HomeState::Intact { .. }) {
+            let returned_at = Some(now);
+            self.state = HomeState::Intact { returned_at };
         }
-        let returned_at = Some(now);
-        mem::replace(&mut self.state, HomeState::Intact { returned_at }) == HomeState::Returning
     }
 
     fn has_failed(&self) -> bool {

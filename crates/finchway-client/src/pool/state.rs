@@ -11,6 +11,7 @@ use super::{
     group_table::GroupTable,
     path_table::PathTable,
     retry_budget::RetryBudget,
+    route_comparison::RouteComparisons,
     stream_table::StreamTable,
     timers::Timers,
 };
@@ -35,6 +36,7 @@ pub struct State {
     pub retry_budget: RetryBudget,
     pub stall_timer: StallTimer,
     pub diagnostics: Diagnostics,
+    pub comparisons: RouteComparisons,
     pub timers: Timers<Timer>,
     pub effects: VecDeque<Effect>,
     id_count: u64,
@@ -43,7 +45,7 @@ pub struct State {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Timer {
     Maintenance,
-
+    Comparison,
     Stream(StreamId),
     Build(GroupId),
     Move(GroupId),
@@ -64,6 +66,7 @@ impl State {
             retry_budget: RetryBudget::default(),
             stall_timer: StallTimer::default(),
             diagnostics: Diagnostics::default(),
+            comparisons: RouteComparisons::new(now),
             timers: Timers::new(),
             effects: VecDeque::new(),
             id_count: 0,
@@ -124,6 +127,7 @@ impl State {
             self.release_circuit(circuit_id);
         }
         self.build_queue.remove_blocked(id);
+        self.comparisons.remove_request(id);
         self.timers.set_deadline(Timer::Build(id), None);
         self.timers.set_deadline(Timer::Move(id), None);
         self.timers.set_deadline(Timer::Return(id), None);

@@ -8,7 +8,7 @@ use super::{
     event::{Effect, IsolationKey, StreamId},
     fallback,
     group::{GroupId, GroupKind},
-    placement,
+    placement, route_comparison,
     state::{State, Timer},
     stream::Stream,
     stream_deadline::{OPEN_TIMEOUT, compute_deadline},
@@ -46,6 +46,7 @@ pub fn handle_event(state: &mut State, id: StreamId, attach_count: u32, event: S
         }
         StreamEvent::SustainedBulk => placement::separate_stream(state, id, GroupKind::Bulk),
         StreamEvent::LowRate => placement::separate_stream(state, id, GroupKind::LowRate),
+        StreamEvent::Interactive => route_comparison::request_comparison(state, id),
         StreamEvent::Blocked => placement::leave_congested_group(state, id),
         StreamEvent::Released => {}
         StreamEvent::Backlogged => placement::cancel_separation(state, id),

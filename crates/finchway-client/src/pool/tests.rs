@@ -11,5 +11,6 @@ mod paths;
 mod recovery;
 mod relay_changes;
 mod repeated_requests;
+mod route_comparison;
 mod simulation;
 mod spares;

@@ -234,6 +234,10 @@ impl Engine {
                 self.sessions
                     .set_standby(key, standby, &mut self.forwarder, &mut self.context)
             }
+            CircuitCommand::Probe => {
+                self.sessions
+                    .request_probe(key, &mut self.forwarder, &mut self.context)
+            }
             CircuitCommand::Release => {
                 self.forwarder
                     .release_circuit(key, &mut self.links, &mut self.context)

@@ -33,6 +33,8 @@ pub(crate) struct Attachment {
     /// The offset of the next data that this circuit delivers.
     pub input_offset: u64,
     pub initial_input_offset: u64,
+    /// The stream has come from a circuit of its own whose bulk input was timely.
+    pub is_voluntary: bool,
     /// The final acknowledgement precedes this end's `End`, whose own acknowledgement thus confirms it.
     pub has_acknowledged_before_end: bool,
     /// No data may follow on this circuit.
@@ -57,6 +59,7 @@ impl Attachment {
             confirmation_probe: None,
             input_offset,
             initial_input_offset: input_offset,
+            is_voluntary: false,
             has_acknowledged_before_end: false,
             is_reset_by_peer: false,
             is_ready: false,

@@ -33,6 +33,9 @@ pub enum StreamEvent {
     SustainedBulk,
     /// The stream is active and low-rate, and shares its circuit.
     LowRate,
+    /// The stream is active and low-rate, so a shorter round trip would benefit it. This occurs
+    /// once for each attachment, after any [`Self::LowRate`].
+    Interactive,
     /// The stream has no backlog, and its messages would wait behind the queued cells of others.
     Blocked,
     /// Revokes [`Self::Blocked`]: the stream has a backlog of its own.

@@ -238,6 +238,7 @@ impl StreamState {
 
     /// Returns whether the stream takes data up to `end_offset` from an earlier attachment to
     /// `channel`. Another circuit repeats that data, and delivers nothing new until it has.
+    /// Until a voluntary move is confirmed, the stream takes all of it, so that it can still go back.
     pub fn takes_earlier_data(&self, channel: ChannelKey, end_offset: u64) -> bool {
         // A transfer may get only two cells a second.
         let max_bytes = if self.traffic.is_transfer() {
@@ -247,6 +248,7 @@ impl StreamState {
         };
         self.attachment.as_ref().is_none_or(|attachment| {
             attachment.channel == channel
+                || (attachment.is_voluntary && !self.is_confirmed())
                 || end_offset <= attachment.initial_input_offset + max_bytes as u64
         })
     }

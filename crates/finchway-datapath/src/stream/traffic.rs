@@ -1,6 +1,9 @@
 //! A stream's recent traffic, which orders it within its circuit and decides whether it should move.
 
-use std::time::{Duration, Instant};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
 use finchway_protocol::{frame::Demand, probe::BulkGaps, stream::MAX_UNCONFIRMED_BYTES};
 use finchway_scheduler::priority::LOW_RATE_BYTES_PER_SECOND;
@@ -41,13 +44,15 @@ pub(crate) struct StreamTraffic {
     last_event: Option<StreamEvent>,
     /// `last_event` belongs to the current attachment.
     is_reported: bool,
+    /// The current attachment has had its [`StreamEvent::Interactive`].
+    is_interactive: bool,
     /// The latest received data filled its cell, so the sender probably had more.
     expects_data: bool,
     /// When the stream last received data, or else was created.
     received_at: Instant,
     /// [`StreamEvent::Blocked`] is in effect for the current attachment.
     is_blocked: bool,
-    /// During a move from a circuit whose bulk input was timely: the gaps of that input.
+    /// During a move from a circuit of its own whose bulk input was timely: the gaps of that input.
     pub previous_gaps: Option<Box<BulkGaps>>,
 }
 
@@ -70,6 +75,7 @@ impl StreamTraffic {
             low_rate_at: now,
             last_event: None,
             is_reported: false,
+            is_interactive: false,
             expects_data: false,
             received_at: now,
             is_blocked: false,
@@ -78,7 +84,7 @@ impl StreamTraffic {
     }
 
     pub fn record_attachment(&mut self) {
-        (self.is_reported, self.is_blocked) = (false, false);
+        (self.is_reported, self.is_interactive, self.is_blocked) = (false, false, false);
     }
 
     pub fn record_cell_boundary(&mut self, has_filled_cell: bool, now: Instant) {
@@ -169,16 +175,20 @@ impl StreamTraffic {
                 && now - run.updated_at <= MAX_RUN_GAP
                 && (was_low_rate || run.updated_at - run.started_at >= SUSTAINED_DURATION)
         };
-        let event = if self.get_current_run(now).is_some_and(is_sustained) {
-            StreamEvent::SustainedBulk
-        } else if shares_circuit
-            && self.low_rate_duration >= MIN_LOW_RATE_DURATION
-            && now - self.low_rate_at < IDLE_TIMEOUT
+        if self.get_current_run(now).is_some_and(is_sustained) {
+            return self.report_class(StreamEvent::SustainedBulk);
+        }
+        if self.low_rate_duration < MIN_LOW_RATE_DURATION || now - self.low_rate_at >= IDLE_TIMEOUT
         {
-            StreamEvent::LowRate
-        } else {
             return None;
-        };
+        }
+        let event = shares_circuit.then(|| self.report_class(StreamEvent::LowRate));
+        event.flatten().or_else(|| {
+            (!mem::replace(&mut self.is_interactive, true)).then_some(StreamEvent::Interactive)
+        })
+    }
+
+    fn report_class(&mut self, event: StreamEvent) -> Option<StreamEvent> {
         let is_new = self.last_event.replace(event) != Some(event) || !self.is_reported;
         self.is_reported = true;
         is_new.then_some(event)
@@ -285,7 +295,11 @@ mod tests {
     fn a_chat_is_low_rate_until_its_first_large_burst() {
         assert_eq!(
             collect_events([100; 50].into_iter().chain([50_000])),
-            [(19, StreamEvent::LowRate), (50, StreamEvent::SustainedBulk)]
+            [
+                (19, StreamEvent::LowRate),
+                (20, StreamEvent::Interactive),
+                (50, StreamEvent::SustainedBulk)
+            ]
         );
     }
 

@@ -186,15 +186,20 @@ fn download_keeps_moving_on_a_slow_circuit_to_which_it_moves_or_returns() {
 }
 
 #[test]
-fn moved_download_takes_one_cell_from_its_earlier_circuit() {
-    let mut case = start_download_with_slow_first_circuit(0);
-    run_in_steps(&mut case, 5 * SECOND);
-    case.network.nodes[EXIT].is_paused = true;
-    move_stream(&mut case);
-    let read_bytes = get_application(&mut case).read_bytes;
-    run_in_steps(&mut case, SECOND);
-    let byte_count = get_application(&mut case).read_bytes - read_bytes;
-    assert!((1..=2048).contains(&byte_count), "{byte_count}");
+fn unconfirmed_download_takes_one_cell_from_a_late_circuit_and_all_from_a_timely_one() {
+    for (pause, expected_range) in [(2 * SECOND, 1..=2048), (Duration::ZERO, 4096..=usize::MAX)] {
+        let mut case = start_download_with_slow_first_circuit(0);
+        run_in_steps(&mut case, 5 * SECOND);
+        case.network.nodes[MIDDLE].is_paused = true;
+        run_in_steps(&mut case, pause);
+        case.network.nodes[EXIT].is_paused = true;
+        move_stream(&mut case);
+        case.network.nodes[MIDDLE].is_paused = false;
+        let read_bytes = get_application(&mut case).read_bytes;
+        run_in_steps(&mut case, SECOND);
+        let byte_count = get_application(&mut case).read_bytes - read_bytes;
+        assert!(expected_range.contains(&byte_count), "{byte_count}");
+    }
 }
 
 #[test]

@@ -56,3 +56,20 @@ fn relay_that_is_too_light_for_a_guard_serves_as_a_middle_with_all_its_weight() 
     assert!(measure_share(&view, Role::Guard, is_light) < 0.001);
     assert!((0.04..0.06).contains(&measure_share(&view, Role::Middle, is_light)));
 }
+
+#[test]
+fn slow_relays_are_far_below_the_median_and_have_little_weight_together() {
+    // Each case has the weights and counts of two kinds of relay. A weight of 625 is 5 Mbit/s.
+    for (light, heavy, expects_slow) in [
+        ((625, 1), (12_500, 10), true),
+        ((625, 10), (12_500, 10), false),
+        ((500, 1), (625, 100), false),
+        ((1250, 1), (125_000, 10), false),
+    ] {
+        let weights = [light, heavy].map(|(weight, count)| vec![weight; count]);
+        let records = (0..).map(create_record).zip(weights.concat());
+        let view = NetworkView::from_records(records, false);
+        let is_slow = |index| view.is_slow(&create_record(index).identity, Role::Middle);
+        assert_eq!([is_slow(0), is_slow(light.1)], [expects_slow, false]);
+    }
+}

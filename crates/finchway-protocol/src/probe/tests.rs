@@ -183,14 +183,14 @@ fn transfer_keeps_its_tolerated_gap_only_when_it_returns_from_a_working_circuit(
             assert_eq!(path.find_stall(20), None);
         }
     };
-    for (is_return, silence_ms, expects_short_gap) in
-        [(true, 0, true), (true, 200, false), (false, 0, false)]
+    for (has_carried_bulk, silence_ms, expects_short_gap) in
+        [(true, 0, true), (true, 200, false), (false, 0, true)]
     {
         let (mut previous_path, mut path) = (Path::new(), Path::new());
         receive_bulk(&mut previous_path, 300);
         previous_path.find_stall(silence_ms);
         let gaps = previous_path.ends[1].get_timely_gaps(previous_path.now);
-        receive_bulk(&mut path, usize::from(is_return));
+        receive_bulk(&mut path, usize::from(has_carried_bulk));
         path.find_stall(3000);
         path.ends[1].expect_transfer(gaps, path.now);
         receive_bulk(&mut path, 5);

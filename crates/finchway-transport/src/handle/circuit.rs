@@ -207,6 +207,11 @@ impl Circuit {
         self.post_command(CircuitCommand::SetStandby(standby.address));
     }
 
+    /// Measures the round trip of a circuit that will not be extended. Without an answer, it stalls.
+    pub fn send_probe(&self) {
+        self.post_command(CircuitCommand::Probe);
+    }
+
     /// Returns the health once `predicate` holds for it. Never returns after the teardown.
     pub async fn wait_for_health(
         &self,

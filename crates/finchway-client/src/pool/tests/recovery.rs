@@ -274,6 +274,40 @@ fn only_a_transfer_returns_after_a_stall_and_only_after_a_brief_one() {
     }
 }
 
+/// Returns the simulation at the moment of a transfer's return, and the circuit that it has left.
+fn start_return() -> (Simulation, Option<CircuitId>) {
+    let mut simulation = start_with_stream();
+    simulation.send_stream_event(0, StreamEvent::SustainedBulk);
+    stall_circuit(&mut simulation, 1.0);
+    let previous_id = simulation.streams[0].circuit_id;
+    while simulation.streams[0].circuit_id == previous_id {
+        simulation.answers_opens = false;
+        simulation.advance_time(0.05);
+    }
+    (simulation, previous_id)
+}
+
+#[test]
+fn unconfirmed_return_is_reversed_and_repeated() {
+    let (mut simulation, previous_id) = start_return();
+    let home_id = simulation.streams[0].circuit_id;
+    simulation.advance_time(0.2);
+    assert_eq!(simulation.streams[0].circuit_id, previous_id);
+    simulation.answers_opens = true;
+    simulation.advance_time(4.0);
+    assert_eq!(simulation.streams[0].circuit_id, home_id);
+}
+
+#[test]
+fn return_leaves_moves_for_two_stalls() {
+    let (mut simulation, _) = start_return();
+    simulation.answers_opens = true;
+    simulation.advance_time(0.1);
+    for _ in 0..2 {
+        stall_circuit(&mut simulation, 0.3);
+    }
+}
+
 #[test]
 fn returns_to_a_route_that_keeps_stalling_become_rare() {
     let mut simulation = start_with_stream();

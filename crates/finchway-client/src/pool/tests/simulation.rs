@@ -72,6 +72,8 @@ pub struct Simulation {
     pub circuits: BTreeMap<CircuitId, ModelCircuit>,
     /// The route of every build.
     pub routes: Vec<Route>,
+    /// The circuits whose probes the test has yet to answer.
+    pub probed_ids: Vec<CircuitId>,
     pub dialed_guards: HashSet<Identity>,
     pub attached_far_ends: HashSet<Identity>,
     pub saved_sample: GuardSample,
@@ -141,6 +143,7 @@ impl Simulation {
             streams: Vec::new(),
             circuits: BTreeMap::new(),
             routes: Vec::new(),
+            probed_ids: Vec::new(),
             dialed_guards: HashSet::new(),
             attached_far_ends: HashSet::new(),
             saved_sample: sample,
@@ -359,6 +362,7 @@ impl Simulation {
                     );
                 }
                 Effect::ReleaseCircuit(id) => _ = self.circuits.remove(&id).unwrap(),
+                Effect::ProbeCircuit(id) => self.probed_ids.push(id),
                 Effect::SetStandby { primary, standby } => {
                     assert_eq!(self.get_far_end(primary), self.get_far_end(standby));
                 }

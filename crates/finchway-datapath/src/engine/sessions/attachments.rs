@@ -24,8 +24,9 @@ impl Sessions {
         context: &mut Context,
     ) {
         self.streams[key].traffic.previous_gaps = (self.detach_stream(key, forwarder, context))
-            .and_then(|attachment| forwarder.get_monitor(attachment.channel))
-            .and_then(|monitor| monitor.prober.get_timely_gaps(context.now))
+            .and_then(|attachment| forwarder.get_multiplexer(attachment.channel))
+            .filter(|multiplexer| multiplexer.streams.is_empty())
+            .and_then(|multiplexer| multiplexer.monitor.prober.get_timely_gaps(context.now))
             .map(Box::new);
         if circuit.worker == context.index {
             return self.complete_transfer(key, circuit.key, arrival, forwarder, context);
@@ -69,13 +70,14 @@ impl Sessions {
     pub(super) fn attach_stream(
         &mut self,
         key: StreamKey,
-        attachment: Attachment,
+        mut attachment: Attachment,
         forwarder: &mut Forwarder,
         context: &mut Context,
     ) {
         let (channel, id) = (attachment.channel, attachment.id);
         let (is_transfer, now) = (self.streams[key].traffic.is_transfer(), context.now);
         let previous_gaps = (self.streams[key].traffic.previous_gaps.take()).map(|gaps| *gaps);
+        attachment.is_voluntary = previous_gaps.is_some();
         let multiplexer = forwarder
             .get_multiplexer(channel)
             .expect("the circuit ends here");

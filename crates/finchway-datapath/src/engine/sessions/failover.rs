@@ -45,6 +45,18 @@ impl Sessions {
         }
     }
 
+    pub fn request_probe(
+        &mut self,
+        key: ChannelKey,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
+        if let Some(monitor) = forwarder.get_monitor(key) {
+            monitor.prober.request_probe(context.now);
+            self.update_monitor(key, forwarder, context);
+        }
+    }
+
     pub fn run_failover_command(
         &mut self,
         key: ChannelKey,

@@ -1,0 +1,59 @@
+# The fastest of a path's middles
+
+## Problem
+
+On 48 relays in three regions (`regions-real`), chat's median round trip is 294 ms, and all of it is propagation: queueing and serialization add 0 ms at the median and 26 ms at p99.
+So only a shorter route helps. The target was 15% less at the median. Guards and exits must not be chosen by latency, which leaves the middle.
+
+## The limit
+
+A model of that scenario draws relays by weight and adds up the delays. It reproduces the measured median, and shows that the target is out of reach:
+
+| Route, in the model | Median, ms | Mean of the runs' medians, ms |
+|---|--:|--:|
+| The first middle | 296 | 311 |
+| The faster of two | 285 | 286 |
+| **The fastest of three** | 276 | 280 |
+| The same, if it saves 5%; 10% | 276; 285 | 280; 282 |
+| The fastest of all middles in the network | 276 | |
+| The fastest of three middles and both guards | 276 | 255 |
+
+The median flow crosses an ocean between its client, guard, exit or server, and no middle removes that. A middle helps the flows that it sent on a detour: the mean falls by 13%, and the first quartile by 22%.
+A prototype's model of 6,500 relays in 22 cities, whose distances are less discrete, gave 21% at the median (261 to 206 ms).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Take the faster of primary and standby, at no cost | Rejected: they have different guards, so latency would choose the guard (5 to 6.2% hostile in the large model) |
+| Subtract each guard's own round trip from those two | Rejected: the distance from guard to middle remains, so it says little about the other guard's route |
+| Time the exit's handshake instead of probing | Rejected: a missing link adds two of its round trips, and a third to a half of the links are missing in a large network |
+| Compare on spares, before any stream | Not built. It would also shorten a site's first page, but triples the builds of every path, and sends the transfers that start there to the best-connected middles |
+| **Two candidate circuits once a stream is interactive** | Built. Only paths that gain from it pay, and a limit of three comparisons and then one in 30 s bounds the cost |
+
+The winner replaces the group's [home route](home-routes.md). So the move, its reversal if it is not confirmed, and the return after an outage are that rule's, and the comparison only measures.
+Candidates belong to no group, because a group's running build delays its next one, which may be a repair.
+
+If the winner is the standby's middle, both circuits share it until a new standby is built, for about three round trips. We did not delay the move for that.
+
+## Result
+
+`regions-real` with only its chats and 15 s of load, ten seeds each in virtual time on Linux 6.12. The times are in ms:
+
+| | Median of the runs' medians (range) | Mean | p25 | p75 | p90 | p99 |
+|---|---|--:|--:|--:|--:|--:|
+| Before | 296 (277 to 347) | 320 | 206 | 387 | 495 | 595 |
+| After | 280 (207 to 313) | 286 | 188 | 366 | 475 | 593 |
+
+That is 6% at the median and 11% on average, as the model predicts, and **misses the target**. What stands in the way is the rule that latency selects no exit or guard.
+In the large model, a choice among two exits and both guards would give 142 ms instead of 261, and raise the chance that both ends are hostile from 0.25 to 0.68%.
+
+## Slow relays
+
+The pages that took the most round trips mostly crossed a relay under 10 Mbit/s. In the large model, avoiding those lowers a page's p99 from 6.6 to 5.2 s.
+A fixed threshold would empty a network of slow lines, so a relay must also be below a quarter of the weighted median, and within the lightest 2% of its position. Relays of equal weight are all slow, or none is.
+A generated network, where most relays have the minimum of 5 Mbit/s, thus has no slow relay.
+
+The draw of middles is unchanged, and only their order changes. A slow middle therefore keeps its share of standbys and of separated transfers.
+A slow exit cannot be left later, so it is never a path's first. Where downloads saturate all exits without any refusal, that leaves up to 2% of their capacity unused.
+The gain for pages was not measured in a run: `regions-real` has about 50 pages, of which two would cross such a relay.
