@@ -79,3 +79,45 @@ One seed of `used-wake` on Linux 6.1 failed a stream with "every guard refuses n
 That scenario opens 21 streams a second at a saturated guard, whose pace is 17 to 21, so in a few runs the guard defers some of them. A spare that is not readmitted is torn down without a cause, and the client recorded a lasting one, which ends a request within a second.
 It now records a momentary refusal, and the next build returns the real cause.
 The same seed then had 51 refusals and no failed stream. Our first unit test passed without the repair, because it needs a second refusal; the present one fails in 53 of 100 runs without it.
+
+## The pace was off at relays that knew only a lower bound
+
+A later rule makes a relay's [first test](capacity-test.md#the-authoritys-line) a mere lower bound when relays start together beside no faster one. Both the pace and the limit on circuits needed a capacity, and a guard that is not the bottleneck never confirms one.
+So the guards of `transient-faults:crowd` admitted 420 circuits each in 2 s, standbys included, and chat's median was 4.9 and 7.5 s in two runs. No test noticed it, because CI did not run this scenario.
+
+Admission now uses the known rate, whichever kind it is. A refusal for a lower bound starts the padding test, and stays momentary for the 4 s that this may need.
+
+With that repaired, we changed the model in three ways. Virtual time on Linux 6.12, with the first 17 s of load; the downloads carry about 3.9 Mbit/s without a crowd.
+
+| Variant | Chat's added p99, ms | Downloads, Mbit/s | Cost |
+|---|--:|--:|---|
+| The old rules, on the lower bound, and leases that expire evenly | 381 | 2.5 | |
+| A pace of 3.5%, and a limit of 35% from the burst's first 0.1 s; low-rate traffic counts twice as use | 83 | 3.5 | 32 of the 120 transfers of `home-relay` failed |
+| The old pace, and 35% only in a crowd, which its size identifies | 302 | 2.8 | |
+| **That, and the pace limits the increase: 2% divided by the cube of the use** | 116, 107 | 3.2, 3.4 | No stream that fits failed in nine other scenarios; `cold-wake` defers 20 opens |
+| That with 1.2% and a limit of 25% | 115, 63, 154 | 3.4, 3.9, 2.8 | Within the noise |
+| The chosen one, with a crowd only after 4 s | 223, 227 | 2.5, 2.8 | |
+| The chosen one, with leases that expire together | 104, 237 | 3.0, 3.1 | |
+
+The last five rows had a fixed pace of 3.5% in a crowd. On a random network of 2 Mbit/s that served a short crowd's spares too slowly, so a crowd now only counts as a full uplink.
+
+- **Size identifies a crowd sooner than time.** 120 downloads and 840 chats fill a line alike in their first 0.4 s, but only the chats cause more refusals than the relay has slots. With one request for each client, that count is reached after about 3.5 s, so the rule is no stricter for them.
+- **The queue comes from the step, not from the rate.** Bulk gives way within a second, and a steady 21 starts a second are then harmless. A lower fixed pace would refuse them for good.
+- **Leases that expire together refill together**, since 40 clients retry every 0.3 s. Six starts then arrived within 40 ms of each second.
+
+### What remains
+
+| Second of the crowd | Requests at a guard | Longest queue of its downlink, ms | Slowest chat exchange, ms; idle median 107 |
+|---|--:|--:|--:|
+| Before it | 1 | 4 | 168 |
+| First | 296 | 41 | 201 |
+| Second to fourth | 150 | 25 | 187 |
+| Fifth to tenth | 30 to 110 | 15 | 202 |
+| All streams close | 15 | 25 | 170 |
+
+That is the run of the second row, the strictest. Even it misses P3 and P5. The refused requests of the first second alone take a sixth of a guard's downlink, by calculation, before any relay can answer one, and bulk needs a round trip to make room.
+Refusals had a p99 of 36 to 82 ms in all of the last variants, and a median below 2 ms.
+
+**A crowd at idle relays** (the same scenario without downloads) adds 1.7 s at p99. Counting low-rate traffic twice toward the use gave 1.0 s, but made the downloads of `home-relay` wait for up to 4.5 s, so we did not keep it.
+
+**Not the same kind.** In `slowed-guard:fq_codel`, the rate controller stayed at 698 kB/s on a line of 250, so admission had no true rate to apply any model to. `gradual-chat:slowed` also follows a fall of the line.

@@ -69,7 +69,7 @@ All eleven cases of `transient-faults` recovered, in one run each, just before t
 | Loop | Bound |
 |---|---|
 | Burst of circuits, queues, moves and probes, more queues | The pace of new circuits. **None at a relay that is under a third used**, until its count or its low-rate limit is reached |
-| Momentary refusal, retry, more requests | One probe for each client and relay in 0.3 s, and final refusals after 4 s |
+| Momentary refusal, retry, more requests | One probe for each client and relay in 0.3 s, and final refusals after 4 s or as many refusals as the relay has slots |
 | Crowd, lower limit, refused spares, more requests | Only a full pool of starts prolongs a crowd, and admitted spares end their own requests |
 | Demand for paths, more spares, fewer slots | 32 spares, each a tenth; a refusal resets the demand |
 | Move, two circuits counted, refused standbys | A circuit without streams is a tenth within 4 s |

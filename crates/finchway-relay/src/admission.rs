@@ -120,6 +120,7 @@ struct State {
     ledger: Ledger,
     /// Without a capacity, the rate that the uplink has proved limits the circuits.
     is_limited_to_proven_rate: bool,
+    is_line_tested: bool,
     max_circuits: Option<usize>,
     serves_streams: bool,
 }
@@ -138,6 +139,7 @@ impl Admission {
             state: Mutex::new(State {
                 ledger: Ledger::default(),
                 is_limited_to_proven_rate: false,
+                is_line_tested: false,
                 max_circuits,
                 serves_streams: true,
             }),
@@ -279,6 +281,11 @@ impl Admission {
         self.state.lock().is_limited_to_proven_rate = true;
     }
 
+    /// The uplink's rate now rests on a test, even if that gave only a lower bound.
+    pub fn record_line_test(&self) {
+        self.state.lock().is_line_tested = true;
+    }
+
     pub fn get_status(&self) -> AdmissionStatus {
         let (capacity, usage) = self.get_snapshot(Some(Holder::create_unique()));
         AdmissionStatus {
@@ -391,6 +398,7 @@ impl Admission {
             saturated_rate: uplink.get_saturated_rate(),
             proven_rate: (state.is_limited_to_proven_rate && uplink_rate.is_none())
                 .then(|| uplink.get_rate()),
+            is_tested: state.is_line_tested,
             max_circuits: state.max_circuits,
             max_descriptors: self.max_descriptors,
             max_queue_memory: load.max_queue_memory,

@@ -64,6 +64,8 @@ pub struct Capacity {
     pub saturated_rate: Option<u64>,
     /// A lower bound of a relay's uplink, while there is no `uplink_rate`.
     pub proven_rate: Option<u64>,
+    /// A test of the line has given `proven_rate`, so the line may be no faster.
+    pub is_tested: bool,
     pub max_circuits: Option<usize>,
     pub max_descriptors: usize,
     pub max_queue_memory: u64,
@@ -97,9 +99,19 @@ impl Capacity {
     /// Returns whether `circuit_count` circuits need more than an unmeasured uplink has delivered.
     pub fn requires_uplink_test(&self, circuit_count: usize) -> bool {
         let required_rate = circuit_count as u64 * UPLINK_RATE_PER_CIRCUIT;
-        self.proven_rate.is_some_and(|rate| {
-            required_rate * 100 / UNMEASURED_RATE_PERCENT > rate.max(MIN_ASSUMED_RATE)
-        })
+        let min_rate = MIN_ASSUMED_RATE * u64::from(!self.is_tested);
+        (self.proven_rate)
+            .is_some_and(|rate| required_rate * 100 / UNMEASURED_RATE_PERCENT > rate.max(min_rate))
+    }
+
+    /// Returns the capacity, or else the lower bound that a test has given.
+    pub fn get_known_rate(&self) -> Option<u64> {
+        (self.uplink_rate).or(self.proven_rate.filter(|_| self.is_tested))
+    }
+
+    /// Like [`Self::compute_flow_count`], by [`Self::get_known_rate`].
+    pub fn compute_known_flow_count(&self) -> usize {
+        (self.get_known_rate()).map_or(usize::MAX, |rate| (rate / UPLINK_RATE_PER_CIRCUIT) as usize)
     }
 
     /// Returns for how many circuits, and how many streams, the uplink has room.

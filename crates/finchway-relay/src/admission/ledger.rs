@@ -2,7 +2,6 @@
 
 use std::{
     collections::VecDeque,
-    ops::Range,
     time::{Duration, Instant},
 };
 
@@ -45,6 +44,8 @@ pub struct Usage {
     pub circuits: PoolUsage,
     /// New users' circuits that the node has admitted within `START_DURATION`.
     pub starting_circuits: PoolUsage,
+    /// Those of the `START_DURATION` before that.
+    pub previous_start_count: usize,
     /// Circuit handshakes that wait for a thread.
     pub handshakes: PoolUsage,
     pub resume_attempts: PoolUsage,
@@ -64,6 +65,27 @@ pub struct Usage {
     pub had_recent_overload: bool,
     /// For how long new users have arrived faster than their circuits may start.
     pub burst_duration: Duration,
+    /// That burst is too long or too large to be served by waiting.
+    pub is_crowd: bool,
+}
+
+/// Refusals of [`RefusalScope::Pace`] that follow each other closely.
+#[derive(Clone, Copy)]
+struct Burst {
+    started_at: Instant,
+    refused_at: Instant,
+    /// The burst is a crowd once it has had as many refusals as the node has room for circuits.
+    remaining_count: usize,
+}
+
+impl Burst {
+    fn get_duration(&self) -> Duration {
+        self.refused_at - self.started_at
+    }
+
+    fn is_crowd(&self) -> bool {
+        self.remaining_count == 0 || self.get_duration() >= MAX_BURST_DURATION
+    }
 }
 
 /// The counters behind [`Usage`], which documents them. A dropped lease updates its pool by itself.
@@ -81,23 +103,29 @@ pub struct Ledger {
     starting_circuits: Pool,
     /// The leases of `starting_circuits` with their expiries, earliest first.
     start_leases: VecDeque<(Instant, Lease)>,
+    /// When the leases that expired within `START_DURATION` did so, earliest first.
+    previous_start_times: VecDeque<Instant>,
     /// Earliest first.
     lost_slot_expiries: VecDeque<Instant>,
     move_priority_until: Option<Instant>,
     overload_hold_until: Option<Instant>,
-    /// From the first to the latest refusal of [`RefusalScope::Pace`].
-    burst: Option<Range<Instant>>,
+    burst: Option<Burst>,
 }
 
 impl Ledger {
     /// Without a `requester`, only the totals limit a request.
     pub fn get_usage(&mut self, load: Load, requester: Option<Holder>, now: Instant) -> Usage {
         self.release_expired_slots(now);
-        while (self.start_leases.pop_front_if(|(time, _)| *time <= now)).is_some() {}
+        while let Some((time, _)) = self.start_leases.pop_front_if(|(time, _)| *time <= now) {
+            self.previous_start_times.push_back(time);
+        }
+        let is_expired = |time: &mut Instant| now - *time >= START_DURATION;
+        while self.previous_start_times.pop_front_if(is_expired).is_some() {}
         Usage {
             load,
             requester,
             starting_circuits: self.starting_circuits.get_usage(requester),
+            previous_start_count: self.previous_start_times.len(),
             circuits: self.circuits.get_usage(requester),
             handshakes: self.handshakes.get_usage(requester),
             resume_attempts: self.resume_attempts.get_usage(requester),
@@ -111,7 +139,8 @@ impl Ledger {
             has_waiting_move: Some(now) < self.move_priority_until,
             had_recent_overload: Some(now) < self.overload_hold_until,
             burst_duration: (self.get_burst(now))
-                .map_or(Duration::ZERO, |burst| burst.end - burst.start),
+                .map_or(Duration::ZERO, |burst| burst.get_duration()),
+            is_crowd: self.get_burst(now).is_some_and(|burst| burst.is_crowd()),
         }
     }
 
@@ -139,11 +168,24 @@ impl Ledger {
             }
             Ok(()) if class.get_paced_role().is_some() => {
                 let lease = (self.starting_circuits).create_lease(usage.requester, UNIT_WEIGHT);
-                self.start_leases.push_back((now + START_DURATION, lease));
+                // Leases that expired together would let the next circuits start together too.
+                let max_count = policy::compute_start_limit(capacity, usage).unwrap_or(usize::MAX);
+                let spacing = START_DURATION.div_f64(max_count as f64);
+                let spaced_expiry = self.start_leases.back().map(|(time, _)| *time + spacing);
+                let expiry = spaced_expiry.unwrap_or(now).max(now + START_DURATION);
+                self.start_leases.push_back((expiry, lease));
             }
             Err(refusal) if refusal.scope == RefusalScope::Pace => {
-                let start = self.get_burst(now).map(|burst| burst.start);
-                self.burst = Some(start.unwrap_or(now)..now);
+                let burst = self.get_burst(now).unwrap_or(Burst {
+                    started_at: now,
+                    refused_at: now,
+                    remaining_count: capacity.compute_known_flow_count(),
+                });
+                self.burst = Some(Burst {
+                    refused_at: now,
+                    remaining_count: burst.remaining_count.saturating_sub(1),
+                    ..burst
+                });
             }
             _ => {}
         }
@@ -161,13 +203,11 @@ impl Ledger {
     }
 
     /// Returns the latest burst, unless it has ended.
-    fn get_burst(&self, now: Instant) -> Option<&Range<Instant>> {
-        self.burst.as_ref().filter(
-            |burst| match burst.end - burst.start >= MAX_BURST_DURATION {
-                true => now - burst.end < CROWD_HOLD_DURATION,
-                false => now - burst.end < START_DURATION,
-            },
-        )
+    fn get_burst(&self, now: Instant) -> Option<Burst> {
+        self.burst.filter(|burst| match burst.is_crowd() {
+            true => now - burst.refused_at < CROWD_HOLD_DURATION,
+            false => now - burst.refused_at < START_DURATION,
+        })
     }
 
     fn release_expired_slots(&mut self, now: Instant) {

@@ -37,14 +37,16 @@ const STANDBY_RESERVE_PERCENT: usize = 10;
 /// The same for streams that move, because their old circuits count until they are torn down.
 const MOVE_RESERVE_PERCENT: usize = 50;
 
-/// On a full uplink, the circuits that are starting may be this share of the capacity. Each causes about
-/// 10 kB of low-rate traffic in its first second, and bulk gives way only after a round trip or more.
-/// The share is divided by the square of the uplink's use, so a node that is mostly idle admits any burst.
-const STARTING_SHARE: f64 = 0.05;
+/// On a full uplink, the circuits that are starting may exceed those of the previous second by this share of
+/// the capacity. Each causes about 10 kB of low-rate traffic, and bulk gives way only after a round trip or more.
+/// The share is divided by the cube of the uplink's use, so a node that is mostly idle admits any burst.
+const START_INCREASE_SHARE: f64 = 0.02;
 /// A page that opens this many circuits waits at no node.
 const MIN_STARTING_COUNT: usize = 6;
 /// The limit on low-rate traffic in a lasting burst, whose latest circuits the measured load does not include yet.
 const BURST_LOW_RATE_PERCENT: u64 = 50;
+/// The same in a crowd, which would keep the load at that limit. Above this, chats queue behind each other.
+const CROWD_LOW_RATE_PERCENT: u64 = 35;
 
 /// A cell waits for about one event loop iteration to be read and for another to be written.
 const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(25);
@@ -347,33 +349,48 @@ fn decide_readmission(capacity: &Capacity, usage: &Usage, role: HopRole) -> Resu
     check_pace(capacity, usage, class)
 }
 
+/// Returns how many new users' circuits may start within `START_DURATION`, if the node knows its rate.
+/// Bulk has already given way to the previous ones, so only the increase is limited.
+pub fn compute_start_limit(capacity: &Capacity, usage: &Usage) -> Option<usize> {
+    let used_rate = usage.load.relayed_rate.max(usage.load.interactive_rate);
+    let utilization = used_rate as f64 / capacity.get_known_rate()? as f64;
+    let share = match usage.is_crowd {
+        true => START_INCREASE_SHARE,
+        false => START_INCREASE_SHARE / utilization.min(1.0).powi(3),
+    };
+    let increase = (capacity.compute_known_flow_count() as f64 * share) as usize;
+    Some(MIN_STARTING_COUNT.max(increase.saturating_add(usage.previous_start_count)))
+}
+
 /// Admits a crowd gradually, so that the measured load can stop it. See `journal/crowds.md`.
 fn check_pace(capacity: &Capacity, usage: &Usage, class: RequestClass) -> Result<(), Refusal> {
-    let (Some(role), Some(uplink_rate)) = (class.get_paced_role(), capacity.uplink_rate) else {
+    let (Some(role), Some(rate), Some(max_count)) = (
+        class.get_paced_role(),
+        capacity.get_known_rate(),
+        compute_start_limit(capacity, usage),
+    ) else {
         return Ok(());
     };
-    let is_crowd = usage.burst_duration >= MAX_BURST_DURATION;
-    if usage.burst_duration >= START_DURATION
-        && usage.load.interactive_rate > uplink_rate / 100 * BURST_LOW_RATE_PERCENT
-    {
-        // This does not prolong a crowd, or a few waiting clients could keep the lower limit for good.
-        return Err(match is_crowd {
-            true => RefusalReason::InteractiveLoad.into(),
-            false => RefusalScope::Pace.to_refusal(RefusalReason::CircuitRate),
+    let reason = match capacity.uplink_rate {
+        // This starts a test, which may show that the line is much faster than its lower bound.
+        None if usage.burst_duration < MAX_BURST_DURATION => RefusalReason::UplinkTest,
+        _ if usage.is_crowd => RefusalReason::InteractiveLoad,
+        _ => RefusalReason::CircuitRate,
+    };
+    let max_percent = match usage.is_crowd {
+        true => Some(CROWD_LOW_RATE_PERCENT),
+        false => (usage.burst_duration >= START_DURATION).then_some(BURST_LOW_RATE_PERCENT),
+    };
+    if max_percent.is_some_and(|percent| usage.load.interactive_rate > rate / 100 * percent) {
+        // A final refusal does not prolong a crowd, or a few clients could keep the lower limit for good.
+        return Err(match reason.is_momentary() {
+            true => RefusalScope::Pace.to_refusal(reason),
+            false => reason.into(),
         });
     }
-    let utilization = (usage.load.relayed_rate as f64 / uplink_rate as f64).min(1.0);
-    let max_count =
-        (capacity.compute_flow_count() as f64 * STARTING_SHARE / utilization.powi(2)) as usize;
-    let limit = Limit::new(
-        max_count.max(MIN_STARTING_COUNT),
-        RefusalReason::CircuitRate,
-    );
+    let limit = Limit::new(max_count, RefusalReason::CircuitRate);
     if (usage.starting_circuits.ignore_holder().check_unit(limit)).is_err() {
-        return Err(RefusalScope::Pace.to_refusal(match is_crowd {
-            true => RefusalReason::InteractiveLoad,
-            false => limit.reason,
-        }));
+        return Err(RefusalScope::Pace.to_refusal(reason));
     }
     if role == HopRole::Guard {
         (usage.starting_circuits.check_unit(limit)).map_err(|_| limit.reason)?;

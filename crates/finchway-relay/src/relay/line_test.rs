@@ -27,6 +27,9 @@ impl RelayState {
         if !self.uplink.is_tested() {
             self.test_line().await;
         }
+        if self.uplink.is_tested() {
+            self.server.admission.record_line_test();
+        }
         self.uplink.start_serving();
         let mut latest_save: Option<(LineRates, Instant)> = None;
         loop {

@@ -27,6 +27,7 @@ impl Node {
                 uplink_rate: None,
                 saturated_rate: None,
                 proven_rate: None,
+                is_tested: false,
                 max_circuits: None,
                 max_descriptors: 20_000,
                 max_queue_memory: 512 << 20,
@@ -178,9 +179,9 @@ fn count_admissions(node: &mut Node, class: RequestClass) -> usize {
 fn a_loaded_node_paces_only_new_users() {
     let new_user = create_circuit_class(Normal, HopRole::Middle);
     assert_eq!(count_admissions(&mut create_loaded_node(25), new_user), 500);
-    assert_eq!(count_admissions(&mut create_loaded_node(50), new_user), 200);
+    assert_eq!(count_admissions(&mut create_loaded_node(50), new_user), 160);
     let mut node = create_loaded_node(100);
-    assert_eq!(count_admissions(&mut node, new_user), 50);
+    assert_eq!(count_admissions(&mut node, new_user), 20);
     assert_eq!(node.find_refusal(new_user), Some(CircuitRate));
     for purpose in [Standby, Resume] {
         assert_eq!(node.find_circuit_refusal(purpose), None);
@@ -192,16 +193,65 @@ fn a_loaded_node_paces_only_new_users() {
     let decide =
         |role| decide_admission(&node.capacity, &usage, RequestClass::Readmission { role });
     assert!(decide(HopRole::Middle).is_err() && decide(HopRole::Exit).is_ok());
-    node.now += START_DURATION;
-    assert_eq!(count_admissions(&mut node, new_user), 50);
 }
 
-/// Sends a burst every half second for `duration`, and returns the answer to one more request.
+#[test]
+fn the_pace_of_a_full_uplink_grows_until_it_meets_a_steady_demand() {
+    let mut node = create_loaded_node(100);
+    let mut count_admissions_in_second = || {
+        let is_admitted = |_: &u32| {
+            node.now += START_DURATION / 50;
+            node.find_circuit_refusal(Normal).is_none()
+        };
+        (0..50).filter(is_admitted).count()
+    };
+    let counts = [(); 6].map(|()| count_admissions_in_second());
+    assert!(counts[0] == 20 && counts[3..] == [50; 3], "{counts:?}");
+}
+
+#[test]
+fn a_burst_with_more_refusals_than_the_capacity_is_a_crowd_at_once() {
+    let (mut node, new_user) = (
+        create_loaded_node(100),
+        create_circuit_class(Normal, HopRole::Middle),
+    );
+    count_admissions(&mut node, new_user);
+    count_admissions(&mut node, new_user);
+    assert_eq!(node.find_refusal(new_user), Some(CircuitRate));
+    count_admissions(&mut node, new_user);
+    assert_eq!(node.find_refusal(new_user), Some(InteractiveLoad));
+}
+
+#[test]
+fn a_tested_lower_bound_paces_new_users_and_is_final_only_after_a_test_has_had_time() {
+    let mut node = create_loaded_node(100);
+    node.capacity.proven_rate = node.capacity.uplink_rate.take();
+    let new_user = create_circuit_class(Normal, HopRole::Middle);
+    assert_eq!(node.find_refusal(new_user), None);
+    node.capacity.is_tested = true;
+    node.set_interactive_rate(600 * UPLINK_RATE_PER_CIRCUIT);
+    assert_eq!(
+        (0..3)
+            .map(|_| count_admissions(&mut node, new_user))
+            .sum::<usize>(),
+        19
+    );
+    assert_eq!(
+        send_bursts(&mut node, MAX_BURST_DURATION / 2),
+        Some(UplinkTest)
+    );
+    assert_eq!(
+        send_bursts(&mut node, MAX_BURST_DURATION),
+        Some(InteractiveLoad)
+    );
+}
+
+/// Sends requests every half second for `duration`, each time until one is refused. Returns the last answer.
 fn send_bursts(node: &mut Node, duration: Duration) -> Option<RefusalReason> {
     let end_time = node.now + duration;
     while node.now < end_time {
         node.now += START_DURATION / 2;
-        count_admissions(node, create_circuit_class(Normal, HopRole::Middle));
+        while node.find_circuit_refusal(Normal).is_none() {}
     }
     node.find_circuit_refusal(Normal)
 }
@@ -218,7 +268,7 @@ fn a_burst_gets_momentary_refusals_and_a_crowd_final_ones() {
     }
     let reason = send_bursts(&mut node, 2 * MAX_BURST_DURATION);
     assert_eq!(reason, Some(InteractiveLoad));
-    node.now += START_DURATION;
+    node.now += 2 * START_DURATION;
     assert_eq!(node.find_circuit_refusal(Normal), None);
 }
 
@@ -244,7 +294,7 @@ fn one_client_takes_not_all_starts_of_a_guard() {
         (node.ledger).record_decision(&node.capacity, &usage, class, decision, node.now);
         decision.is_ok()
     });
-    assert_eq!(admissions.count(), 43);
+    assert_eq!(admissions.count(), 17);
     assert_eq!(node.find_refusal(class), None);
 }
 
