@@ -31,6 +31,7 @@ The roles are fixed, and the initiator's own timer is 40 ms longer. With equal t
 The acceptor leads because a client then wakes once for each guard and interval.
 
 A client's link does without the first change. Its failure is not a relay's, and each packet lost toward it would start probes on a line that may already be full.
+On other links it counts only once the peer has stopped writing, as a cut peer's TCP does within a timeout. Without that condition, [congestion lasted longer](retry-budget.md#returns-and-notices-kept-the-line-full).
 
 ## Not built
 

@@ -122,6 +122,35 @@ Telling the pool of a guard's overdue heartbeat would need no second build, but 
 
 A third circuit has a cost. When all 72 streams of `shared-line` closed in the same instant, both circuits of most clients stalled, and 144 builds joined the burst. In that run a write waited for over 1 s, which three such runs without third circuits did not show.
 
+## Returns and notices kept the line full
+
+With [fewer heartbeats](heartbeats.md) the line is 44% used instead of 55%, and we expected a faster recovery. It took 22.7 to 23.9 s in four runs. So we counted every cell that the clients and exits sent, in a second 15 s after the fault:
+
+| | Without a fault | Then |
+|---|--:|--:|
+| Cells with data | 55 | 55 |
+| Cells with only a probe or a receipt | 12 | 165 |
+| Cells of moves | 0 | 23 |
+| Ends of the 8 links between guards and middles that became overdue | 0 | 6 |
+| Moves to a newly built circuit, without any stall | 0 | 4 |
+
+The last row was a loop without a bound. A session returns to its first route if that was shorter, and a circuit that is built during congestion always seems longer. Each return added a circuit, which the next notice then probed.
+
+| Variant | Recovery, s |
+|---|---|
+| Before | 22.7, 22.8 |
+| Moves wait for 2.5 s instead of 0.5 | 22.5 |
+| No notices for clients' links; for no link at all (both break P2) | 22.7; 14.3 |
+| No notice for a missing ACK (breaks P2) | 21.7, 12.1 |
+| A notice waits for 4 or 16 times the link's queueing delay | 22.7, 19.8; 17.8, 17.9 |
+| A session's return waits like a spare | 18.7, 13.2 |
+| **That, and a missing ACK counts only once the peer has stopped writing** | 12.7, 11.7 |
+| That, without any notice for a missing ACK | 14.2, 13.1 |
+
+Waiting for the queueing delay failed because a link that is opened during congestion takes the queue for its minimum round trip. The heartbeats' delay forgets its minimum after 5 s, and showed only 20 to 56 ms of a full FIFO.
+
+Not built: probes as link frames, which would share packets and cost a quarter as much. They would give a guard a second signal to an exit.
+
 ## Feedback loops
 
 | Loop | Bound |
@@ -131,6 +160,7 @@ A third circuit has a cost. When all 72 streams of `shared-line` closed in the s
 | Stall, move, resent data | Two at once, then one in 2 s; 0.5 s later in a backoff |
 | Two stalls, third circuit | One in 30 s, from two builds |
 | Stall, move, return to the first route | Only with a full budget of moves; every 2 s, then every tenth of the time since the first stall |
+| Congestion, a longer round trip, a session's return, more circuits | In a backoff, a session returns no sooner than a spare is built |
 | Late handshake, racing build | Six for each group; the timeout follows the handshakes' durations |
 | Refusal, retry | One probe for each relay and 0.3 s; for spares and standbys, about one a second. Refusals start no backoff |
 | Lost heartbeat, notice, probes, more loss | One notice in 3 s for each circuit, to one end unless it carries bulk. **That is not below the line's capacity**, so it ends only with the teardowns |

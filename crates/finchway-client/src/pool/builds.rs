@@ -9,7 +9,7 @@ use super::{
     circuit_set::Circuit,
     circuits,
     event::{BuildOrder, CircuitEvent, CircuitId, Effect},
-    group::GroupId,
+    group::{GroupId, GroupKind},
     paths,
     retry_budget::Repair,
     state::{State, Timer},
@@ -61,6 +61,11 @@ pub fn plan_next_build(state: &mut State) -> bool {
 pub fn return_to_home_route(state: &mut State, id: GroupId) {
     if !state.groups[id].may_return_home() || !state.groups[id].benefits_from_return() {
         return;
+    }
+    // On a congested line, every route seems longer than the home route was.
+    let repair_time = (state.retry_budget).get_repair_time(Repair::Reserve, state.now);
+    if state.groups[id].kind != GroupKind::Bulk && repair_time > state.now {
+        return circuits::update_group(state, id, None);
     }
     state.groups[id].circuits.start_return(state.now);
     circuits::update_group(state, id, None);

@@ -335,3 +335,22 @@ fn attempts_to_return_to_a_stopped_middle_become_rare() {
     simulation.advance_time(100.0);
     assert!((1..=8).contains(&simulation.routes.len()));
 }
+
+#[test]
+fn a_session_builds_no_circuit_for_a_return_while_the_line_is_congested() {
+    let mut simulation = start_with_stream();
+    let create_event = |milliseconds| CircuitEvent::RoundTrip(Duration::from_millis(milliseconds));
+    simulation.send_circuit_event(0, create_event(100));
+    let relays = simulation.get_relays(0);
+    simulation.fail_node(simulation.get_relay(0, HopRole::Middle), STOPPED);
+    simulation.advance_time(1.0);
+    congest_both_guards(&mut simulation);
+    simulation.send_circuit_event(0, create_event(400));
+    simulation.faults.clear();
+    simulation.routes.clear();
+    simulation.advance_time(5.0);
+    assert!(simulation.routes.is_empty(), "{:?}", simulation.routes);
+    simulation.min_handshake_duration = Duration::ZERO;
+    simulation.advance_time(70.0);
+    assert_eq!(simulation.get_relays(0), relays);
+}
