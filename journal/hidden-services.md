@@ -100,6 +100,19 @@ Only an authorized client was to send a first message. Now every client does, be
 
 A request that a web page could have caused has a session of its own, without the client's key. It is therefore answered exactly as on a client without that key, and takes as long.
 
+## A service's address changes
+
+The service rebuilt its listening circuits within 0.2 s, but each gateway still held the eight dead ones until a guard's link timed out, and gave them out first.
+It now gives out the newest, and at its limit closes the oldest instead of refusing a new one.
+
+| `service-faults:address-change`, exchanges that a change hit, two seeds | Added median | p90 | Maximum |
+|---|--:|--:|--:|
+| Oldest first | 1,014, 1,458 ms | 2,768, 2,797 ms | 3,208, 3,345 ms |
+| Newest first | 1 ms | 476 ms | 738, 2,122 ms |
+
+The 2.1 s is probably a first join that reached a gateway before any new circuit had, and waited for its race after 2 s; we did not trace it.
+The checker first reported teardowns of 10 s with both builds. It took a client's spare for broken although it was joined only after the change.
+
 ## What was left out
 
 Several instances of one name, tickets, and proof of work. A flood of joins therefore still excludes a public service's new clients, though not its open streams or the node's other services.

@@ -153,13 +153,25 @@ It deletes the three rules that guessed: the widening before a pending ACK, its 
   Shrinking before the request would be simpler, but Linux lowers the threshold again when it measures its overhead on the first full segment, and the exit would have to undo that within 40 ms.
 - In the third row the first turn jumped back to 60 kB. An answer of 40 kB used a sixth of that lease, and the budget made up for the unused part by overshooting.
 
-| Replies of 14,000 bytes that were cut, pushed 5 s after 30 simultaneous downloads of 20 to 140 kB, at 30 and 60 Mbit/s | Cut |
-|---|--:|
-| Before | 4 of 1,920 |
-| A buffer of 60 kB throughout | 0 of 1,920 |
+The script pushes a reply of 14,000 bytes 5 s after a download of 20 to 140 kB has left the server, in groups of 30, at 30 and 60 Mbit/s. Two thirds of the downloads end in a full segment.
+It ran in real time, on a host with a load average near 100. From the third row on, the server logged its window and its congestion window before each push.
 
-These ran in real time on a host with a load average near 100, and two thirds of the downloads ended in a full segment. Counts this small prove little, so the argument rests on the kernel test
-`every_window_below_a_first_flight_is_restored_without_the_privilege`. It replaces the expected failure, which had the same ending with a threshold of 18 kB.
+| Build | Cut | By a narrow window | By a congestion window below ten segments |
+|---|--:|--:|--:|
+| Before | 5 of 2,880 | Not logged | Not logged |
+| A buffer of 60 kB throughout | 0 of 3,360 | 0 | 0 |
+| Shrunk to 36 kB, as in `f77a5916` | 11 of 1,920, and 8 in an unlogged run | 3 | 8 |
+| Shrunk to 45 kB | 4 of 1,440 | 2 | 2 |
+| **Shrunk to 36 kB, and not locked for peeks** | 4 of 1,920 | **0** | 4 |
+| Plain TCP, at 30 Mbit/s | 101 of 480 | Not counted | About half |
+
+**Shrinking made it worse at first**, and we had landed it on the strength of the kernel test and the scenario. A window of 30 kB routinely overflows 36 kB of memory, and each peek locked the buffer, on that host for milliseconds.
+An overflow at that moment drops a segment and lowers the threshold. We first blamed the size, but 45 kB did not help. A peek advances nothing that autotuning counts, so it needs no lock while the buffer is that small.
+
+The remaining cuts followed four or five retransmissions, which had left the server a small congestion window. That cuts plain TCP's replies too. We did not find out whether the FIFO or the exit dropped those segments.
+The buffer of 60 kB had no cut at all, but it breaks P4 for 18 streams, so it was not kept.
+
+Counts this small prove little, so the argument rests on the kernel test `every_window_below_a_first_flight_is_restored_without_the_privilege`. It replaces the expected failure, which had the same ending with a threshold of 18 kB.
 A first version of the script closed 5 s after its last write, before slow downloads had left the server, and so cut 56 and 70 of 480 with either build.
 
 The price is 24 kB more of retained bytes for each narrowed stream, and a turn of over 18 kB opens 30.

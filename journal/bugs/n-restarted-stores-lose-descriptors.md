@@ -16,5 +16,8 @@ The file is rewritten whole: at once after an upload, then at no more than 10 kB
 A crash loses the uploads since then, at that store alone. An append-only log would lose less, but needs compaction and a second way of writing files.
 Signatures are verified when the file is read, at 72 µs each. That happens at the first request and on another thread, so a full store adds nothing to the gap of an upgrade.
 
+**Result.** The independent test restarted ten relays in turn: 24 of 723 requests were "not published" before, and 0 of 733 after, with SIGKILL and SIGTERM.
+If every store also loses its disk, 13 of 224 still are, until the next upload. That remains a limit.
+
 **Tests.** `service_is_found_after_all_of_its_stores_have_restarted` kills every store in turn. `a_restart_keeps_valid_descriptors_and_their_expiry` covers expired, damaged and truncated entries.
 Both wait for or read the new file, so neither could run before the fix.

@@ -126,7 +126,8 @@ struct HandleTable<T> {
 }
 
 struct HandleState<T> {
-    /// Oldest first. A closed sender is that of a closed circuit.
+    /// Oldest first. Joins take the newest and the limit closes the oldest, because a service that has
+    /// lost its links replaces its circuits seconds before they close here. A closed sender is that of a closed circuit.
     free_listeners: VecDeque<oneshot::Sender<T>>,
     /// Also counts the circuits whose join is in progress.
     listener_count: usize,
@@ -156,9 +157,10 @@ impl<T> HandleTable<T> {
             released_at: Instant::now(),
             is_retained: false,
         });
-        (state.listener_count < MAX_LISTENERS_PER_HANDLE).then(|| {
+        state.free_listeners.retain(|sender| !sender.is_closed());
+        let has_room = state.listener_count < MAX_LISTENERS_PER_HANDLE;
+        (has_room || state.free_listeners.pop_front().is_some()).then(|| {
             let (sender, receiver) = oneshot::channel();
-            state.free_listeners.retain(|sender| !sender.is_closed());
             state.free_listeners.push_back(sender);
             state.listener_count += 1;
             receiver
@@ -177,7 +179,7 @@ impl<T> HandleTable<T> {
             return Err(RefusalReason::Handshake);
         }
         state.free_listeners.retain(|sender| !sender.is_closed());
-        let listener = state.free_listeners.pop_front();
+        let listener = state.free_listeners.pop_back();
         let listener = listener.ok_or(match state.joined_at {
             Some(time) if time.elapsed() < REFILL_TIMEOUT => RefusalReason::HandshakeBacklog,
             _ => RefusalReason::Role,
@@ -248,8 +250,24 @@ mod tests {
         }
         let join_count = table.handles[&HANDLE].recent_joins.len();
         assert_eq!(join_count, MAX_REMEMBERED_JOINS);
-        let listeners = Vec::from_iter((0..100).filter_map(|_| table.add_listener(HANDLE)));
-        assert_eq!(listeners.len(), MAX_LISTENERS_PER_HANDLE);
+        let mut listeners = Vec::from_iter((0..100).filter_map(|_| table.add_listener(HANDLE)));
+        let is_open = |listener: &mut oneshot::Receiver<()>| {
+            listener.try_recv() == Err(oneshot::error::TryRecvError::Empty)
+        };
+        let open = Vec::from_iter(listeners.iter_mut().map(is_open));
+        assert_eq!(
+            open.iter().position(|is_open| *is_open),
+            Some(100 - MAX_LISTENERS_PER_HANDLE)
+        );
+        table.take_listener(HANDLE, b"a").unwrap().send(()).unwrap();
+        assert_eq!(listeners[99].try_recv(), Ok(()));
+
+        // Circuits whose join is in progress count too.
+        while table
+            .take_listener(HANDLE, &rand::random::<[u8; 9]>())
+            .is_ok()
+        {}
+        assert!(table.add_listener(HANDLE).is_none());
     }
 
     #[tokio::test(start_paused = true)]

@@ -348,7 +348,10 @@ impl<'a> Attachment<'a> {
     fn measure_teardown(&self, fault: &FaultRecord, topology: &Topology) -> Option<Duration> {
         let breaks_circuit = match fault.kind {
             FaultKind::Terminate => false,
-            FaultKind::ChangeAddress => true,
+            // A client's spare can be joined later, to a circuit from the service's new address.
+            FaultKind::ChangeAddress => {
+                fault.node == self.node || self.completion_time <= fault.period.start
+            }
             FaultKind::Cut if self.is_within_failed_machine(fault) => false,
             // A build that the fault delayed can complete afterwards, with the restarted process too.
             _ if self.completion_time > topology.find_earliest_end(fault) => false,

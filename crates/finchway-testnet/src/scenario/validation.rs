@@ -443,7 +443,7 @@ fn validate_fault_target(
 ) -> Result<(), Rejection> {
     let node_kind = find_node(key, selector, nodes)?.group.kind;
     let is_applicable = match kind {
-        FaultKind::ChangeAddress => node_kind == NodeKind::Client,
+        FaultKind::ChangeAddress => matches!(node_kind, NodeKind::Client | NodeKind::Service),
         _ => node_kind != NodeKind::Server,
     };
     require(

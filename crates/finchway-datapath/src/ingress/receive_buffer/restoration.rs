@@ -92,6 +92,11 @@ impl ReceiveBuffer {
         Ok(())
     }
 
+    /// Returns whether the buffer has yet to regrow after [`Self::limit_answer`].
+    pub(super) fn is_limited(&self) -> bool {
+        self.to_window_bytes(self.total_memory) < 2 * FIRST_FLIGHT_BYTES
+    }
+
     /// Call before a read that may empty the buffer, which is the last chance to announce a window.
     pub(super) fn prepare_last_read(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
         if self.is_unlocked && self.get_capacity_bytes() < 2 * FIRST_FLIGHT_BYTES {
