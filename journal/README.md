@@ -170,6 +170,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [performance-0.1](performance-0.1.md): Latency and goodput of 0.1.0.
 - [capacity-0.1](capacity-0.1.md): CPU and memory of a busy relay in 0.1.0.
 - [ablation](ablation.md): Which of 22 control mechanisms in 0.1.0 had an effect.
+- [network-time](network-time.md): Where the time goes on a whole network, beside its limits.
 - [whole-network](whole-network.md): The promises on up to 6,500 relays.
 - [promise-check](promise-check.md): Independent checks of the promises in 0.1.0.
 - [promise-check-failover](promise-check-failover.md): The same for 0.2.0, with failover.
