@@ -259,7 +259,9 @@ impl Caller {
                     .and_then(|call| self.wait_for_result(&call))
             }
         };
-        self.record_result(result.as_ref().err());
+        // Linux rejects a window that ends before an out-of-order segment. That concerns only this socket.
+        let is_rejected = |error: &&io::Error| error.kind() == ErrorKind::InvalidInput;
+        self.record_result(result.as_ref().err().filter(|error| !is_rejected(error)));
         result
     }
 

@@ -109,6 +109,7 @@ impl<'a> HelperCall<'a> {
             .read_exact(&mut reply)
             .and_then(|()| match i32::from_ne_bytes(reply) {
                 0 => Ok(()),
+                libc::EINVAL => Err(io::Error::from_raw_os_error(libc::EINVAL)),
                 number => Err(io::Error::other(io::Error::from_raw_os_error(number))),
             })
             .map_err(|error| describe_error(self.path, error))

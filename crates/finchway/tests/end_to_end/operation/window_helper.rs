@@ -221,6 +221,33 @@ fn silent_server_sees_the_window_that_the_helper_has_lowered_and_restored() {
 }
 
 #[test]
+fn window_that_the_kernel_rejects_does_not_end_withdrawals() {
+    run_in_namespaces(|| {
+        let fixture = Fixture::new();
+        let _helper = fixture.start_helper(Command::new(FINCHWAY));
+        let Connection {
+            socket, mut server, ..
+        } = fixture.connect_listener(&bind_remote_listeners()[0]);
+        wait_until("the helper answers", || socket.can_withdraw_window());
+        // The server's first 3,000 bytes never arrive.
+        run_script(
+            "nft 'table inet host { chain input { type filter hook input priority 0; tcp sport 443 @ih,0,8 0 drop; }; }'",
+        );
+        server.set_nodelay(true).unwrap();
+        for (value, length) in [(0, 1000), (0, 1000), (0, 1000), (1, 1000)] {
+            server.write_all(&vec![value; length]).unwrap();
+        }
+        wait_until("a segment is out of order", || {
+            socket.read_tcp_info().unwrap().out_of_order_segments > 0
+        });
+        assert!(socket.start_window_withdrawal(WINDOW_BYTES));
+        fixture.wait_for_return(socket.get_descriptor());
+        assert!(!socket.has_changed_window());
+        assert_eq!(fixture.withdrawer.get_status().error, None);
+    });
+}
+
+#[test]
 fn firewall_that_drops_a_restoration_ends_withdrawals() {
     run_in_namespaces(|| {
         let fixture = Fixture::new();
