@@ -3,15 +3,18 @@
 //! Whatever lets a server send, a request or a read, first leases the bytes that it will bring. Input
 //! without a lease is charged when it arrives, so servers take what links leave.
 
+mod arrival_schedule;
+
 use std::{
     mem,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use finchway_scheduler::{MovingAverage, RateMeter, TokenBucket};
+use finchway_scheduler::{MovingAverage, RateMeter, TICK, TokenBucket};
 use parking_lot::Mutex;
 
+use self::arrival_schedule::ArrivalSchedule;
 use super::{
     SEGMENT_PAYLOAD_BYTES,
     meter::RATE_TIME_CONSTANT,
@@ -41,6 +44,9 @@ const MAX_ROUND_DURATION: f64 = 0.35;
 /// The most that a turn opens, with and without load. The server sends all of it at once.
 const LOADED_BURST_DURATION: f64 = 0.005;
 const IDLE_BURST_DURATION: f64 = 0.02;
+
+/// Flights are scheduled at this multiple of the rate, which is about that of the line.
+const LINE_GAIN: f64 = 1.05;
 
 /// Bytes that a server may send, and that the budget has been charged for.
 #[derive(Debug, Default)]
@@ -85,6 +91,7 @@ pub(super) struct SharedBucket {
     latest_leases: [(Instant, usize); 2],
     /// Leased bytes that never came, with a short and a long time constant.
     unused_leases: [RateMeter; 2],
+    arrivals: ArrivalSchedule,
 }
 
 /// One worker's access to the [`SharedBucket`], with the arguments of its latest [`Self::set_rate`].
@@ -109,6 +116,7 @@ impl SharedBucket {
             waiting_count: 0,
             waiting_fraction: MovingAverage::new(0.0, RATE_TIME_CONSTANT, now),
             latest_leases: [(now, 0); 2],
+            arrivals: ArrivalSchedule::default(),
             unused_leases: [1, 10].map(|factor| RateMeter::new(factor * RATE_TIME_CONSTANT, now)),
         }
     }
@@ -250,6 +258,41 @@ impl WindowBudget {
         }
     }
 
+    /// Schedules `byte_count` bytes of a server that is `round_trip` away. Returns how long their window
+    /// should stay closed for them to meet no queue.
+    pub fn schedule_flight(
+        &mut self,
+        byte_count: usize,
+        round_trip: Duration,
+        now: Instant,
+    ) -> Duration {
+        if !(self.is_measured && self.is_loaded) {
+            return Duration::ZERO;
+        }
+        let shared = &mut *self.shared.lock();
+        let rate = LINE_GAIN * shared.bucket.get_rate() - self.rate + self.get_server_rate();
+        let duration = Duration::from_secs_f64(to_wire_bytes(byte_count) / rate.max(1.0));
+        // Timers cannot separate shorter flights, whose queue is as short.
+        if duration < TICK {
+            return Duration::ZERO;
+        }
+        (shared.arrivals).reserve_period(now + round_trip, duration, now)
+    }
+
+    /// Charges a turn of `byte_count` bytes that starts later, until [`Self::release_tokens`].
+    pub fn reserve_tokens(&mut self, byte_count: usize, now: Instant) {
+        self.extend_lease(
+            &mut WindowLease::default(),
+            byte_count,
+            Some(Lessee::Turn),
+            now,
+        );
+    }
+
+    pub fn release_tokens(&mut self, byte_count: usize, now: Instant) {
+        (self.shared.lock().bucket).charge_tokens(-to_wire_bytes(byte_count), now);
+    }
+
     /// Takes `byte_count` bytes that have arrived from `lease`, and charges those beyond it.
     pub fn record_arrival(&mut self, lease: &mut WindowLease, byte_count: usize, now: Instant) {
         let leased_bytes = lease.byte_count.min(byte_count);
@@ -268,9 +311,7 @@ impl WindowBudget {
                 let max_bytes = FIRST_WINDOW_BYTES.max((self.rate * STEP_DURATION) as usize);
                 slow.record_amount(byte_count.min(max_bytes) as f64, now);
             }
-            byte_count => {
-                (self.shared.lock().bucket).charge_tokens(-to_wire_bytes(byte_count), now)
-            }
+            byte_count => self.release_tokens(byte_count, now),
         }
     }
 

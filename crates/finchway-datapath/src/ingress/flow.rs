@@ -25,6 +25,10 @@ use crate::{SocketIo, table::StreamKey};
 /// took up to 0.3 ms to send 60 kB.
 pub(super) const NEAR_ROUND_TRIP: Duration = Duration::from_millis(1);
 
+/// Only an arrival lets a turn announce a window, and two segments often arrive together. So even on a slow
+/// line a turn may open three. Otherwise no window could grow, and each late turn would shrink it for good.
+const GROWING_TURN_BYTES: usize = 3 * SEGMENT_PAYLOAD_BYTES;
+
 /// A backlog that drains for longer than a server's retransmission timeout gets an early turn.
 const EARLY_TURN_DELAY: Duration = Duration::from_millis(300);
 
@@ -76,6 +80,8 @@ pub(super) struct ServerFlow {
     pub read_at: Option<Instant>,
     /// The bytes by which the turn that is due opens the window.
     pub grant_bytes: Option<usize>,
+    /// That turn waits until this time, so that its flight meets no other.
+    pub turn_at: Option<Instant>,
     /// The window that the next write advertises in place of a withdrawn one.
     pub narrowed_bytes: Option<usize>,
     /// The bytes that have arrived since the latest request.
@@ -123,6 +129,7 @@ impl ServerFlow {
             loss_check_at: None,
             read_at: None,
             grant_bytes: None,
+            turn_at: None,
             narrowed_bytes: None,
             answer_bytes: 0,
             has_short_answer: false,
@@ -318,8 +325,13 @@ impl ServerFlow {
             budget.get_step_bytes()..=max_window_bytes,
             now,
         );
-        // What arrives in one iteration of the event loop shows how fast the downlink is at least.
-        let max_bytes = burst_bytes.max(2 * std::mem::take(&mut self.max_arrival_bytes));
+        let max_arrival_bytes = std::mem::take(&mut self.max_arrival_bytes);
+        let max_bytes = burst_bytes.max(if budget.is_measured() && budget.is_loaded() {
+            (buffer.get_unread_bytes() + SEGMENT_PAYLOAD_BYTES).min(GROWING_TURN_BYTES)
+        } else {
+            // What arrives in one iteration of the event loop shows how fast the downlink is at least.
+            2 * max_arrival_bytes
+        });
         // On a line that is faster than its guessed rate, a flight arrives within a few turns, and those
         // must replace it.
         let max_bytes =

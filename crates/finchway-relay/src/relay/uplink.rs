@@ -69,8 +69,10 @@ impl SharedUplink {
     }
 
     /// Hands tested or saved `rates` to the data path, and lets the relay publish its descriptor.
-    pub fn assume_rates(&self, rates: LineRates) {
+    pub fn assume_rates(&self, mut rates: LineRates) {
         *self.tested_rates.lock() = Some(rates);
+        // Admission does not read the downlink's controller, so that one needs no distinction.
+        rates.downlink.is_saturated = rates.downlink.is_best_estimate();
         self.pass_to_controllers(rates);
         self.start_serving();
     }

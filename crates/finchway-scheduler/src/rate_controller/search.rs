@@ -9,7 +9,7 @@ const MEASUREMENT_COUNT: usize = 3;
 pub(super) const TOLERANCE: f64 = 0.05;
 /// The relative increase per second on a quiet line, and the noise that halves it. Under noise a
 /// queue is found late, so it must grow slowly.
-const GROWTH: f64 = 0.04;
+pub(super) const GROWTH: f64 = 0.04;
 const GROWTH_NOISE: f64 = 0.002;
 /// The further increase in each feedback delay, for each unit by which the measurements differ.
 /// A missing measurement counts as the largest difference.

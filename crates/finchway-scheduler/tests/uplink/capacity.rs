@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_scheduler::{DelaySample, RateController};
+use finchway_scheduler::{DelaySample, RateController, TestedRate};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::simulation::{MBIT, Simulation};
@@ -13,6 +13,23 @@ fn create_lines(link_mbit: f64) -> impl Iterator<Item = Simulation> {
 
 fn get_rate_mbit(line: &Simulation) -> f64 {
     line.senders[0].controller.get_rate() as f64 / MBIT
+}
+
+#[test]
+fn bursts_that_leave_a_tenth_unused_keep_the_rate_at_a_slow_lines_test() {
+    for mut line in create_lines(5.0) {
+        line.senders[0].controller.assume_rate(TestedRate {
+            rate: (5.0 * MBIT) as u64,
+            is_saturated: false,
+        });
+        (line.burst_bytes, line.jitter_seconds) = (3000.0, 0.01);
+        line.pause_rate = Some(3.5 * MBIT);
+        let rates = [(); 30].map(|()| {
+            line.run_for(1);
+            get_rate_mbit(&line)
+        });
+        assert!(rates.iter().all(|rate| *rate < 5.2), "{rates:?}");
+    }
 }
 
 #[test]

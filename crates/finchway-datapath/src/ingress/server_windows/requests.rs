@@ -64,7 +64,7 @@ impl ServerWindows {
                     // would take a round trip.
                     let expected_bytes = usize::from(self.budget.is_loaded())
                         * flow.answer_bytes.min(FIRST_WINDOW_BYTES);
-                    (self.budget).extend_lease(&mut flow.lease, expected_bytes, None, now);
+                    self.lease_answer(flow, expected_bytes, None, now);
                     self.widen_window(flow, buffer, socket, now);
                     flow.state = FlowState::Receiving;
                     flow.idle_at = now + flow.refills.get_timeout();
@@ -148,7 +148,7 @@ impl ServerWindows {
             (self.requests.lock().predict_fraction(1.0, now) * window_bytes as f64) as usize;
         // Overdue requests would accumulate a debt without a bound.
         if !is_overdue {
-            (self.budget).extend_lease(&mut flow.lease, expected_bytes, Some(Lessee::Request), now);
+            self.lease_answer(flow, expected_bytes, Some(Lessee::Request), now);
         }
         if narrowed_bytes.is_some() {
             if window_bytes < FIRST_FLIGHT_BYTES {
@@ -185,6 +185,18 @@ impl ServerWindows {
             }
             flow.state = FlowState::Receiving;
         }
+    }
+
+    /// The request does not wait for a gap between the flights. Later turns leave one for its answer.
+    fn lease_answer(
+        &mut self,
+        flow: &mut ServerFlow,
+        byte_count: usize,
+        lessee: Option<Lessee>,
+        now: Instant,
+    ) {
+        (self.budget).extend_lease(&mut flow.lease, byte_count, lessee, now);
+        (self.budget).schedule_flight(byte_count, flow.refills.get_min_rtt(), now);
     }
 
     fn await_response(&mut self, flow: &mut ServerFlow, window_bytes: usize, now: Instant) {
