@@ -21,7 +21,7 @@ use std::{
 
 use delay_meter::DelayMeter;
 pub use finchway_scheduler::Blocked;
-use finchway_scheduler::{AckDelay, SchedulerKind, TICK, Urgency, priority::Shard};
+use finchway_scheduler::{AckDelay, SchedulerKind, TICK, TokenBucket, Urgency, priority::Shard};
 use kist::KistRounds;
 use socket::GatedSocket;
 use tail_packets::TailTimers;
@@ -71,6 +71,7 @@ pub struct Egress {
     shard: Shard,
     shard_rate: u64,
     remaining_bulk_bytes: usize,
+    floor_writes: TokenBucket,
     /// Until this time, the process has no CPU time for bulk.
     bulk_resumes_at: Instant,
     /// When to continue, if the round ended with sockets remaining.
@@ -83,6 +84,11 @@ impl Egress {
             shard,
             shard_rate: uplink.get_rate(),
             remaining_bulk_bytes: 0,
+            floor_writes: TokenBucket::new(
+                round::FLOOR_WRITES_PER_SECOND,
+                round::FLOOR_WRITES_PER_SECOND * round::MAX_ITERATION_SECONDS,
+                now,
+            ),
             bulk_resumes_at: now,
             continue_at: None,
             uplink,

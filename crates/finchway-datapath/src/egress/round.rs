@@ -18,6 +18,10 @@ const BULK_BYTES_PER_ITERATION: usize = 256 * 1024;
 /// The fixed cost of a write, in bytes that take as long to process.
 const WRITE_COST_BYTES: usize = 16 * 1024;
 
+/// Beyond that, the floor gets this many writes a second, also if iterations take up to this many seconds.
+pub(super) const FLOOR_WRITES_PER_SECOND: f64 = 4000.0;
+pub(super) const MAX_ITERATION_SECONDS: f64 = 0.05;
+
 /// A link's write may take at least these seconds of the rate. At 1 Gbit/s, the tokens for one cell return
 /// faster than a write completes, so a worker would otherwise write single cells without a pause.
 const MIN_LINK_BATCH_SECONDS: f64 = 0.0003;
@@ -72,7 +76,9 @@ impl Egress {
         scheduler: &Scheduler<FlowOwner>,
         now: Instant,
     ) -> Result<usize, Instant> {
-        if self.remaining_bulk_bytes == 0 {
+        let is_floor_due =
+            urgency == Urgency::Floor && self.floor_writes.try_charge_tokens(1.0, now);
+        if self.remaining_bulk_bytes == 0 && !is_floor_due {
             return Err(now);
         }
         if urgency == Urgency::Bulk && now < self.bulk_resumes_at {

@@ -18,6 +18,28 @@ fn create_gate(kind: SchedulerKind) -> Egress {
 }
 
 #[test]
+fn the_floor_keeps_its_rate_of_writes_while_iterations_are_long() {
+    let (mut egress, mut now) = (create_gate(SchedulerKind::Fifo), Instant::now());
+    let scheduler = finchway_scheduler::priority::Scheduler::new(SchedulerKind::Paced, now);
+    for (urgency, expected_count) in [(Urgency::Floor, 160), (Urgency::Bulk, 16)] {
+        let write_counts = [(); 3].map(|()| {
+            now += Duration::from_millis(40);
+            egress.start_round(2000);
+            let mut write_count = 0_u32;
+            while egress.request_write(urgency, &scheduler, now).is_some() {
+                egress.charge_round(512, urgency);
+                write_count += 1;
+            }
+            write_count
+        });
+        assert!(
+            write_counts[2].abs_diff(expected_count) <= 1,
+            "{write_counts:?}"
+        );
+    }
+}
+
+#[test]
 fn few_interactive_writes_need_no_reading_and_leave_no_timer() {
     let mut egress = create_gate(SchedulerKind::Paced);
     for _ in 0..10 {

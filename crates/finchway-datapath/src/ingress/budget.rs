@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_scheduler::{MovingAverage, RateMeter, TICK, TokenBucket};
+use finchway_scheduler::{DecayingMaximum, MovingAverage, RateMeter, TICK, TokenBucket};
 use parking_lot::Mutex;
 
 use self::arrival_schedule::ArrivalSchedule;
@@ -83,6 +83,8 @@ pub(super) struct SharedBucket {
     rate: f64,
     is_measured: bool,
     extra_depth: f64,
+    /// The seconds that an iteration of a worker that is short of CPU takes. The bucket retains them too.
+    iteration_seconds: DecayingMaximum,
     /// The workers whose turns wait for the bucket.
     waiting_count: usize,
     /// The fraction of the recent time in which `waiting_count` was positive.
@@ -113,6 +115,7 @@ impl SharedBucket {
             rate,
             is_measured: false,
             extra_depth: 0.0,
+            iteration_seconds: DecayingMaximum::new(RATE_TIME_CONSTANT, now),
             waiting_count: 0,
             waiting_fraction: MovingAverage::new(0.0, RATE_TIME_CONSTANT, now),
             latest_leases: [(now, 0); 2],
@@ -136,6 +139,7 @@ impl SharedBucket {
         let unused_rate = self.unused_leases[usize::from(self.is_measured)].get_rate(now);
         let rate = self.rate + unused_rate.min(self.rate);
         let depth = f64::from(self.waiting_count > 0) * rate * BACKLOGGED_DEPTH.as_secs_f64()
+            + rate * self.iteration_seconds.get_maximum(now)
             + self.extra_depth;
         self.bucket.set_rate(rate, depth, now);
     }
@@ -176,6 +180,14 @@ impl WindowBudget {
         shared.update_rate(now);
     }
 
+    /// Takes effect with the next [`Self::set_rate`].
+    pub fn record_iteration(&mut self, seconds: f64, now: Instant) {
+        self.shared
+            .lock()
+            .iteration_seconds
+            .record_sample(seconds, now);
+    }
+
     pub fn set_demand(&mut self, link_rate: f64, transfer_count: f64) {
         (self.link_rate, self.transfer_count) = (link_rate, transfer_count);
     }
@@ -192,6 +204,11 @@ impl WindowBudget {
             .min(self.compute_share(MAX_ROUND_DURATION))
     }
 
+    /// Returns one transfer's share of a round, or a first window if that is more.
+    pub fn compute_round_bytes(&self) -> usize {
+        self.compute_share(ROUND_DURATION).max(FIRST_WINDOW_BYTES)
+    }
+
     /// Returns one transfer's bytes in `duration` seconds of the servers' rate.
     fn compute_share(&self, duration: f64) -> usize {
         (self.get_server_rate() * duration / self.transfer_count.max(1.0)) as usize
@@ -200,7 +217,7 @@ impl WindowBudget {
     /// Returns what a turn waits for, which is also the least window of a transfer.
     pub fn get_step_bytes(&self) -> usize {
         ((self.rate * STEP_DURATION) as usize)
-            .min(self.compute_share(ROUND_DURATION).max(FIRST_WINDOW_BYTES))
+            .min(self.compute_round_bytes())
             .max(self.get_burst_bytes().min(3 * SEGMENT_PAYLOAD_BYTES))
             .min(DEFAULT_WINDOW_BYTES)
     }
@@ -364,6 +381,25 @@ mod tests {
             let actual_bytes = [budget.get_step_bytes(), budget.compute_min_quantum()];
             assert_eq!(actual_bytes, expected_bytes, "{transfer_count} transfers");
         }
+    }
+
+    #[test]
+    fn turns_get_their_rate_beside_other_input_although_iterations_take_50_ms() {
+        let mut now = Instant::now();
+        let mut budget = WindowBudget::new(Arc::new(Mutex::new(SharedBucket::new(1e7, now))));
+        let mut lease = WindowLease::default();
+        budget.set_waiting_turns(true, now);
+        for _ in 0..100 {
+            now += Duration::from_millis(50);
+            budget.charge_input(200e3, now);
+            budget.record_iteration(0.06, now);
+            budget.set_rate(1e7, true, true, now);
+            while budget.compute_ready_time(Lessee::Turn, now) <= now {
+                budget.extend_lease(&mut lease, FIRST_WINDOW_BYTES, Some(Lessee::Turn), now);
+            }
+        }
+        let turn_rate = to_wire_bytes(lease.byte_count) / 5.0;
+        assert!((5.8e6..6.1e6).contains(&turn_rate), "{turn_rate}");
     }
 
     #[test]

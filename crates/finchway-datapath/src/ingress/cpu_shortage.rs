@@ -18,6 +18,9 @@ const LATENESS_TIME_CONSTANT: Duration = Duration::from_millis(500);
 /// half an iteration late.
 const DELAY_PER_LATENESS: f64 = 4.0;
 
+/// Servers send what an iteration has leased at once, so this bounds the downlink's queue.
+const MAX_ITERATION_SECONDS: f64 = 0.1;
+
 pub(super) struct CpuShortage {
     latest_lateness: Duration,
     /// The seconds by which two timers in a row have been late. One late timer is a pause.
@@ -36,6 +39,11 @@ impl CpuShortage {
         let lateness = lateness.saturating_sub(NORMAL_LATENESS);
         let lateness = mem::replace(&mut self.latest_lateness, lateness).min(lateness);
         self.lateness.record_sample(lateness.as_secs_f64(), now);
+    }
+
+    /// Returns how long an iteration of the event loop takes, or 0 if the worker keeps up.
+    pub fn compute_iteration_seconds(&self, now: Instant) -> f64 {
+        (2.0 * self.lateness.get_maximum(now)).min(MAX_ITERATION_SECONDS)
     }
 
     /// Returns the seconds of the servers' delay that this worker may have caused.
