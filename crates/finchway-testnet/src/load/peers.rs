@@ -63,6 +63,7 @@ struct PeerGroup {
     listing: Option<Listing>,
     links: Vec<SetOnce<mpsc::UnboundedSender<Command>>>,
     pause_time: Option<Duration>,
+    builds_standbys: bool,
 }
 
 /// The flow for which a peer opens a circuit.
@@ -92,6 +93,7 @@ impl Peers {
                 listing: (!settings.anonymous).then(start_listing).transpose()?,
                 links: (0..settings.count).map(|_| SetOnce::new()).collect(),
                 pause_time: settings.pause_at.map(|at| timeline.resolve_offset(at)),
+                builds_standbys: settings.standbys,
             };
             groups.insert(host.address.into(), group);
         }
@@ -100,6 +102,9 @@ impl Peers {
             return Ok(None);
         };
         let relay_count = 1 + listings.map(|listing| listing.keys.len()).sum::<usize>();
+        // An authority's probes of thousands of peers would otherwise preempt the relay.
+        let others = (daemons.iter()).filter(|daemon| daemon.get_kind() != NodeKind::Relay);
+        let other_pids = Vec::from_iter(others.filter_map(|daemon| daemon.node.get_pid()));
         let relay = daemons
             .iter_mut()
             .find(|daemon| daemon.get_kind() == NodeKind::Relay)
@@ -107,7 +112,7 @@ impl Peers {
         let record = listing.wait_until_listed(relay, relay_count)?;
         // A relay downloads the list when it starts, and otherwise up to half a minute later.
         relay.node.kill();
-        isolation::start_isolated(|| relay.start())?;
+        isolation::start_isolated(&other_pids, || relay.start())?;
         relay.wait_until_ready(relay_count)?;
         Ok(Some(Arc::new(Self {
             relay: record,
@@ -141,7 +146,11 @@ impl Peers {
     ) -> Result<(ResponseReceiver, RequestSender)> {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         let source = &self.groups[&flow.source];
-        let source_index = source.select_peer(flow, &mut rng);
+        let source_index = source.select_peer(flow, 0, &mut rng);
+        let purpose = match flow.kind {
+            WorkloadKind::Idle if source.builds_standbys => CircuitPurpose::Standby,
+            _ => CircuitPurpose::Normal,
+        };
         let destination = self.groups.get(&flow.destination.ip());
         let will_fail = source.pause_time.is_some()
             || destination.is_some_and(|group| group.pause_time.is_some());
@@ -152,12 +161,13 @@ impl Peers {
                     ..
                 },
             ) => {
-                let mut index = group.select_peer(flow, &mut rng);
+                let mut index = group.select_peer(flow, group.links.len() / 2, &mut rng);
                 if index == source_index {
                     index = (index + 1) % group.links.len();
                 }
                 group.links[index].wait().await;
-                let extend = create_extend(flow.destination, &listing.keys[index], will_fail);
+                let extend =
+                    create_extend(flow.destination, &listing.keys[index], purpose, will_fail);
                 (u8::from(source.listing.is_some()), Some(extend))
             }
             // Like a client's spare circuit, it costs the exit no descriptor.
@@ -170,7 +180,7 @@ impl Peers {
             match ClientEnd::open(
                 link,
                 &self.relay,
-                position,
+                (position, purpose),
                 first_message.clone(),
                 will_fail,
             )
@@ -210,22 +220,32 @@ impl Peers {
 }
 
 impl PeerGroup {
-    /// Idle circuits cover all links evenly. Of the others, the first 1% of the links carry 10%,
-    /// and the first quarter carries half.
-    fn select_peer(&self, flow: &FlowEnds, rng: &mut Xoshiro256PlusPlus) -> usize {
+    /// Idle circuits cover the links evenly, from `idle_offset` on. Of the others, the first 1% of the
+    /// links carry 10%, and the first quarter carries half.
+    fn select_peer(
+        &self,
+        flow: &FlowEnds,
+        idle_offset: usize,
+        rng: &mut Xoshiro256PlusPlus,
+    ) -> usize {
         match flow.kind {
-            WorkloadKind::Idle => flow.index % self.links.len(),
+            WorkloadKind::Idle => (idle_offset + flow.index) % self.links.len(),
             _ => (rng.random::<f64>().powi(2) * self.links.len() as f64) as usize,
         }
     }
 }
 
 /// The relay passes the handshake on unread, so it can tell the far end what to expect.
-fn create_extend(address: SocketAddr, key: &IdentityKey, will_fail: bool) -> Message<'static> {
+fn create_extend(
+    address: SocketAddr,
+    key: &IdentityKey,
+    purpose: CircuitPurpose,
+    will_fail: bool,
+) -> Message<'static> {
     Message::Control(ControlMessage::Extend {
         address: address.into(),
         identity: key.get_identity(),
-        purpose: CircuitPurpose::Normal,
+        purpose,
         handshake: vec![will_fail.into(); 53]
             .try_into()
             .expect("a real request has this size"),

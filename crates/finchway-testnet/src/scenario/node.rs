@@ -94,6 +94,9 @@ pub struct PeerSettings {
     /// The peers are clients, and not listed relays.
     #[serde(default)]
     pub anonymous: bool,
+    /// The idle circuits that these peers build are standbys, which count as a tenth of a circuit.
+    #[serde(default)]
+    pub standbys: bool,
     /// The offset from the start of the loaded phase at which the peers stop reading and writing.
     pub pause_at: Option<TimeSpan>,
 }

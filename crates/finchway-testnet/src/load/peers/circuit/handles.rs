@@ -88,7 +88,7 @@ impl ClientEnd {
     pub async fn open(
         link: &mpsc::UnboundedSender<Command>,
         relay: &RelayRecord,
-        position: u8,
+        (position, purpose): (u8, CircuitPurpose),
         first_message: Option<Message<'static>>,
         will_fail: bool,
     ) -> Result<(ResponseReceiver, RequestSender)> {
@@ -118,7 +118,7 @@ impl ClientEnd {
             Command::Create(
                 CreateRequest {
                     position,
-                    purpose: CircuitPurpose::Normal,
+                    purpose,
                     handshake,
                 },
                 client,
