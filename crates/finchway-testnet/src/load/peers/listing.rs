@@ -1,4 +1,5 @@
-//! Gets emulated relays listed by the real authorities, and answers their reachability tests.
+//! Gets emulated relays listed by the real authorities, and answers their reachability tests
+//! and monitor connections.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use finchway_directory::{
     AuthorityAddress, DescriptorSettings, DirectorySettings, Publisher, RelayRecord, Uplink,
 };
 use finchway_protocol::identity::IdentityKey;
+use finchway_transport::monitor_connection::{answer_preamble, hold_connection};
 use finchway_transport::tls::{Acceptor, Service};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -120,7 +122,13 @@ async fn answer_tests(
 ) {
     let mut slot = Some(slot);
     while let Ok((socket, _)) = listener.accept().await {
-        if let Ok(accepted) = acceptor.accept(socket).await
+        // A refused monitor connection would be repeated, at a cost that real exits do not cause.
+        let mut first_byte = [u8::MAX];
+        if socket.peek(&mut first_byte).await.is_ok() && first_byte == [0] {
+            if answer_preamble(&socket) {
+                tokio::spawn(hold_connection(socket, std::future::pending::<()>()));
+            }
+        } else if let Ok(accepted) = acceptor.accept(socket).await
             && accepted.service == Service::Directory
         {
             publisher
