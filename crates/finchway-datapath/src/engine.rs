@@ -22,6 +22,7 @@ mod indirect_links;
 mod invariants;
 mod links;
 mod maintenance;
+mod prefetch;
 mod reads;
 mod sessions;
 mod writes;
@@ -134,7 +135,7 @@ impl Engine {
         match self.context.sockets.get_owner(index) {
             Some(SocketOwner::Link(key)) => {
                 self.links
-                    .handle_link_event(key, index, readiness, &mut self.context)
+                    .handle_link_event(key, readiness, &mut self.context)
             }
             Some(SocketOwner::Stream(key)) => self.sessions.handle_stream_event(
                 key,

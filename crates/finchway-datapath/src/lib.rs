@@ -20,7 +20,6 @@ pub mod history;
 mod ingress;
 mod link;
 mod memory;
-mod prefetch;
 mod settings;
 mod shared;
 mod socket;
@@ -33,6 +32,8 @@ mod tick;
 mod timer;
 pub mod tls;
 pub mod tls_config;
+
+use finchway_protocol::prefetch;
 
 pub use circuit::{monitor::CircuitHealth, multiplexer::MAX_STREAMS_PER_CIRCUIT};
 pub use command::{CircuitCommand, Command, CommandBatch, LinkCommand, NewStream, StreamCommand};

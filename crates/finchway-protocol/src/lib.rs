@@ -13,6 +13,7 @@ pub mod identity;
 pub mod liveness;
 pub mod message;
 pub mod onion;
+pub mod prefetch;
 pub mod probe;
 pub mod random;
 pub mod reason;

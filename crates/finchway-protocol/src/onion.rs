@@ -13,8 +13,13 @@ use smallvec::{SmallVec, smallvec};
 use zeroize::Zeroizing;
 
 use crate::{
-    ProtocolError, cell::CellSize, extension::ExtensionSet, handshake::HopKeys,
-    reason::TeardownReason, wire::implement_wire_with_postcard,
+    ProtocolError,
+    cell::CellSize,
+    extension::ExtensionSet,
+    handshake::HopKeys,
+    prefetch::{CIPHER_STATE_SIZE, prefetch_allocations},
+    reason::TeardownReason,
+    wire::implement_wire_with_postcard,
 };
 
 pub const TAG_SIZE: usize = 16;
@@ -169,6 +174,10 @@ impl Onion {
         Ok(&cell[..cell.len() - self.get_overhead()])
     }
 
+    pub fn prefetch_sealing_keys(&self) {
+        (self.layers.iter()).for_each(|layer| layer.sealing.prefetch_cipher());
+    }
+
     /// Frees the expanded keys that have not been used since the previous call.
     pub fn release_unused_ciphers(&mut self) {
         for layer in &mut self.layers {
@@ -319,6 +328,12 @@ impl DirectionKey {
             let key = UnboundKey::new(&AES_128_GCM, &*self.key);
             LessSafeKey::new(key.expect("the key has the algorithm's length"))
         })
+    }
+
+    fn prefetch_cipher(&self) {
+        if let Some(cipher) = &self.cipher {
+            prefetch_allocations(cipher, CIPHER_STATE_SIZE);
+        }
     }
 
     fn release_unused_cipher(&mut self) {

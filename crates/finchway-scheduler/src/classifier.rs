@@ -7,9 +7,11 @@
 //! See `journal/bottleneck-classifier.md`.
 
 use std::{
-    collections::BTreeMap,
+    collections::HashMap,
     time::{Duration, Instant},
 };
+
+use foldhash::fast::FixedState;
 
 use crate::RateMeter;
 
@@ -97,7 +99,8 @@ struct PartialQueue {
 /// without calls of [`locate_queue`](Self::locate_queue).
 #[derive(Debug)]
 pub struct BottleneckClassifier {
-    links: BTreeMap<usize, LinkHistory>,
+    /// The node chooses the keys, and a fixed order keeps simulations repeatable.
+    links: HashMap<usize, LinkHistory, FixedState>,
     partial_queue: Option<PartialQueue>,
     updated_at: Instant,
     expired_at: Instant,
@@ -106,7 +109,7 @@ pub struct BottleneckClassifier {
 impl BottleneckClassifier {
     pub fn new(now: Instant) -> Self {
         Self {
-            links: BTreeMap::new(),
+            links: HashMap::default(),
             partial_queue: None,
             updated_at: now,
             expired_at: now,
@@ -159,7 +162,10 @@ impl BottleneckClassifier {
         let mut queues: Vec<_> = (self.links.values().filter(|link| !link.is_bypassing))
             .map(|link| (link.get_rate(now) * link.mean_delay, link))
             .collect();
-        queues.sort_by(|left, right| right.0.total_cmp(&left.0));
+        let compare = |left: &(f64, _), right: &(f64, _)| right.0.total_cmp(&left.0);
+        let longest_count = MAX_QUEUED_LINK_COUNT.min(queues.len());
+        queues.select_nth_unstable_by(longest_count.checked_sub(1)?, compare);
+        queues[..longest_count].sort_by(compare);
         let mut remaining_bytes =
             MIN_QUEUED_SHARE * queues.iter().map(|queue| queue.0).sum::<f64>();
         let last_index = (queues.iter().take(MAX_QUEUED_LINK_COUNT)).position(|(bytes, _)| {

@@ -5,9 +5,11 @@
 
 use std::{collections::VecDeque, time::Instant};
 
-use finchway_protocol::{ProtocolError, cell::CellSize};
-
-use crate::prefetch::prefetch_buffer;
+use finchway_protocol::{
+    ProtocolError,
+    cell::CellSize,
+    prefetch::{prefetch_buffer, prefetch_value},
+};
 
 /// Bounds the memory of cells that have left, which is released with the last cell of their batch.
 pub(crate) const MAX_BATCH_CELL_COUNT: usize = 4;
@@ -76,6 +78,10 @@ impl CellQueue {
         if self.batches.pop_front_if(is_consumed).is_some() {
             self.batch_bytes -= std::mem::take(&mut self.offset);
         }
+    }
+
+    pub fn prefetch_batches(&self) {
+        self.batches.iter().take(4).for_each(prefetch_value);
     }
 
     /// A queued cell has left the cache. This loads the second while the cipher works on the first.

@@ -26,6 +26,9 @@ pub(super) const MAX_ITERATION_SECONDS: f64 = 0.05;
 /// faster than a write completes, so a worker would otherwise write single cells without a pause.
 const MIN_LINK_BATCH_SECONDS: f64 = 0.0003;
 
+/// An early turn overdraws the pacer. Below this batch, at 220 Mbit/s, that costs more delay than it saves CPU time.
+const MIN_EARLY_TURN_BYTES: usize = 8 * 1024;
+
 impl Egress {
     pub fn start_round(&mut self, ready_flow_count: usize) {
         (self.remaining_bulk_bytes, self.continue_at) = (BULK_BYTES_PER_ITERATION, None);
@@ -51,6 +54,29 @@ impl Egress {
     /// Returns the size up to which a link's write may exceed the result of [`Self::request_write`].
     pub fn compute_min_link_batch(&self) -> usize {
         (self.get_rate() as f64 * MIN_LINK_BATCH_SECONDS) as usize
+    }
+
+    /// Returns the size up to which bulk may fill a write to `socket` that happens anyway. That saves the
+    /// write of its next turn. See `journal/early-turns.md`.
+    pub(crate) fn request_early_turn(
+        &mut self,
+        socket: usize,
+        scheduler: &Scheduler<FlowOwner>,
+        now: Instant,
+    ) -> Option<usize> {
+        let batch_bytes = self.compute_min_link_batch();
+        if batch_bytes < MIN_EARLY_TURN_BYTES
+            || (scheduler.select_flow(socket, Urgency::Bulk, self.shard_rate)).is_none()
+            // On a line that is not full, the turn takes nothing from other flows.
+            || (now < self.pacer_limited_until && !scheduler.has_upcoming_turn(socket))
+            || self.remaining_bulk_bytes == 0
+            || now < self.bulk_resumes_at
+            || self.uplink.check_write(Urgency::Floor, now).is_err()
+        {
+            return None;
+        }
+        let granted_bytes = self.check_socket(socket, Urgency::Bulk, now).ok()?;
+        Some(granted_bytes.min(batch_bytes))
     }
 
     pub fn charge_round(&mut self, byte_count: usize, urgency: Urgency) {

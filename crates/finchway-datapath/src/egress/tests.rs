@@ -2,6 +2,12 @@
 
 use std::sync::atomic::Ordering;
 
+use finchway_protocol::frame::Demand;
+use finchway_scheduler::{
+    TestedRate,
+    priority::{Backlog, FlowClass, Scheduler, Source},
+};
+
 use super::*;
 use crate::testing::memory_socket::Wire;
 
@@ -186,4 +192,59 @@ fn only_a_fast_line_enlarges_a_links_write_beyond_one_cell() {
         egress.compute_min_link_batch().div_ceil(2048)
     });
     assert_eq!(cell_counts, [1, 19]);
+}
+
+/// Returns whether a write may carry the turn of a bulk flow on a line of `rate`, after `prepare`. The flow
+/// is one cell ahead of another, which has been served `other_bytes` in the previous round.
+fn is_early_turn_granted(rate: u64, other_bytes: usize, prepare: fn(&mut Egress, Instant)) -> bool {
+    let mut egress = create_gate(SchedulerKind::Paced);
+    let mut now = Instant::now();
+    let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
+    egress.uplink.set_bandwidth_rate(Some(rate), now);
+    let tested = TestedRate {
+        rate,
+        is_saturated: true,
+    };
+    egress.uplink.assume_rate(tested, now);
+    egress.start_round(2);
+    let flows =
+        [0, 1].map(|socket| scheduler.add_flow(socket, FlowClass::Padding, FlowOwner::Padding));
+    for flow in flows {
+        scheduler.record_arrival(flow, 1 << 20, Source::Declared(Demand::MAX), now);
+        scheduler.mark_ready(flow, now);
+    }
+    scheduler.record_service(flows[0], other_bytes + 2048, Backlog::Ready, now);
+    scheduler.record_service(flows[1], other_bytes, Backlog::Ready, now);
+    assert_eq!(scheduler.select_socket(), Some((1, Urgency::Bulk)));
+    now += Duration::from_millis(250);
+    scheduler.promote_overdue_flows(rate, now);
+    prepare(&mut egress, now);
+    egress.request_early_turn(0, &scheduler, now).is_some()
+}
+
+#[test]
+fn early_turn_needs_a_fast_line_and_passes_no_limit() {
+    const RATE: u64 = 50_000_000;
+    fn fill_line(egress: &mut Egress, now: Instant) {
+        while egress.check_pacer(Urgency::Bulk, now).is_ok() {
+            egress.uplink.charge_write(2048, now);
+        }
+    }
+    assert!(is_early_turn_granted(RATE, 100, |_, _| {}));
+    assert!(!is_early_turn_granted(RATE / 4, 100, |_, _| {}));
+    assert!(is_early_turn_granted(RATE, 20_000, fill_line));
+    // Virtual time advances this slowly while flows of a higher weight fill the line.
+    assert!(!is_early_turn_granted(RATE, 100, fill_line));
+    let limits: [fn(&mut Egress, Instant); 4] = [
+        |egress, now| _ = egress.uplink.charge_write(1 << 20, now),
+        |egress, now| egress.defer_bulk(now + TICK),
+        |egress, _| egress.charge_round(1 << 20, Urgency::Floor),
+        |egress, now| {
+            egress.set_peer_rate(0, 10_000, 0, now);
+            egress.record_write(0, 4096, now);
+        },
+    ];
+    for (index, limit) in limits.into_iter().enumerate() {
+        assert!(!is_early_turn_granted(RATE, 20_000, limit), "limit {index}");
+    }
 }

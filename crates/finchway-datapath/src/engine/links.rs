@@ -123,15 +123,8 @@ impl Links {
         self.links.release_capacity();
     }
 
-    pub fn handle_link_event(
-        &mut self,
-        key: LinkKey,
-        index: usize,
-        readiness: Readiness,
-        context: &mut Context,
-    ) {
-        self.links.prefetch_entry(key);
-        context.egress.prefetch_socket(index);
+    pub fn handle_link_event(&mut self, key: LinkKey, readiness: Readiness, context: &mut Context) {
+        self.links[key].prefetch_input_state();
         // Any segment from the peer may carry the acknowledgement that the socket waits for.
         context.unblock_socket(self.links[key].socket_index);
         if self.links[key].handle_readiness(readiness) {

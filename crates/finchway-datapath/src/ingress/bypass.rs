@@ -7,11 +7,12 @@
 //! Times are in seconds, and rates in wire bytes per second. See `journal/bottleneck-classifier.md`.
 
 use std::{
-    collections::BTreeMap,
+    collections::HashMap,
     time::{Duration, Instant},
 };
 
 use finchway_scheduler::{Bottleneck, BottleneckClassifier, LinkSample, MovingAverage};
+use foldhash::fast::FixedState;
 
 use super::{downlink::DelaySample, estimator::Estimator};
 
@@ -40,8 +41,8 @@ pub(super) struct Bypass {
     /// The highest rate that the line has carried since a bypassing source last met its queue.
     pub known_rate: f64,
     classifier: BottleneckClassifier,
-    /// The sources that bypass the queue, each with its rate and the time of its latest sample.
-    sources: BTreeMap<usize, (f64, Instant)>,
+    /// The sources that bypass the queue, each with its rate and the time at which its latest sample expires.
+    sources: HashMap<usize, (f64, Instant), FixedState>,
     queue_time: MovingAverage,
     mean_delay: MovingAverage,
     delay: f64,
@@ -53,7 +54,7 @@ impl Bypass {
         Self {
             known_rate: 0.0,
             classifier: BottleneckClassifier::new(now),
-            sources: BTreeMap::new(),
+            sources: HashMap::default(),
             queue_time: MovingAverage::new(0.0, QUEUE_TIME_CONSTANT, now),
             mean_delay: MovingAverage::new(0.0, DELAY_TIME_CONSTANT, now),
             delay: 0.0,
@@ -78,14 +79,15 @@ impl Bypass {
                 byte_count: sample.rate * elapsed,
             };
             if self.classifier.record_sample(link_sample, now) == Bottleneck::None {
-                self.sources.insert(sample.source, (sample.rate, now));
+                self.sources
+                    .insert(sample.source, (sample.rate, now + SOURCE_LIFETIME));
             } else if self.sources.remove(&sample.source).is_some() && self.is_in_doubt {
                 // The source has met the queue, and so confirms the reports.
                 (self.known_rate, self.is_in_doubt) = (0.0, false);
                 self.queue_time = MovingAverage::new(0.0, QUEUE_TIME_CONSTANT, now);
             }
         }
-        (self.sources).retain(|_, (_, sampled_at)| now - *sampled_at < SOURCE_LIFETIME);
+        (self.sources).retain(|_, (_, expires_at)| now < *expires_at);
         samples.retain(|sample| !self.is_bypassing(sample.source));
     }
 

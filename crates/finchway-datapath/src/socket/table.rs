@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, mem, time::Instant};
 
+use finchway_protocol::prefetch::prefetch_value;
 use slab::Slab;
 
 use super::{Pacing, Socket};
@@ -45,6 +46,10 @@ impl SocketTable {
         self.set_retry_timer(index, None);
         let entry = self.entries.remove(index);
         (entry.socket, entry.pacing)
+    }
+
+    pub fn prefetch_entry(&self, index: usize) {
+        prefetch_value(&self.entries[index]);
     }
 
     pub fn get_owner(&self, index: usize) -> Option<SocketOwner> {

@@ -6,11 +6,16 @@
 
 use std::collections::BTreeSet;
 
+use finchway_protocol::prefetch::{prefetch_allocations, prefetch_value};
+
 use super::{ESCALATED_RANK, FlowId, Micros};
 use crate::Urgency;
 
 /// Virtual time per byte at weight 1. It overflows after 29 years at 10 Gbit/s.
 const COST_PER_BYTE: u64 = 16;
+
+/// The size of a leaf of [`SocketQueue::flows`].
+const FLOW_ORDER_NODE_SIZE: usize = 280;
 
 /// Returns the virtual time that `byte_count` bytes consume at `weight`.
 pub(super) fn compute_cost(byte_count: usize, weight: f32) -> u64 {
@@ -110,11 +115,27 @@ impl SocketQueues {
         Some((socket, rank.get_urgency()))
     }
 
+    pub fn iter_ready_sockets(&self) -> impl Iterator<Item = usize> {
+        self.ready_sockets.iter().map(|&(_, socket)| socket)
+    }
+
+    pub fn prefetch_socket(&self, socket: usize) {
+        prefetch_value(&self.queues[socket]);
+    }
+
+    pub fn prefetch_flow_order(&self, socket: usize) {
+        prefetch_allocations(&self.queues[socket].flows, FLOW_ORDER_NODE_SIZE);
+    }
+
     pub fn get_first_deadline(&self) -> Micros {
         match self.ready_sockets.first() {
             Some(&(Rank::Deadline(deadline), _)) => deadline,
             _ => Micros::MAX,
         }
+    }
+
+    pub fn get_virtual_time(&self) -> u64 {
+        self.virtual_time
     }
 
     pub fn get_served_bytes(&self) -> u64 {

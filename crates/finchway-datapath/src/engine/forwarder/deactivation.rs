@@ -120,6 +120,7 @@ fn try_readmit(channel: &mut Channel, context: &mut Context) -> bool {
 
 /// Returns whether `channel` is to be deactivated, or `None` at a relay that forwards its circuit.
 fn is_unused_end(channel: &mut Channel, links: &Links) -> Option<bool> {
+    channel.get_multiplexer()?;
     let may_readmit = (links[channel.link].get_extensions()).contains(Extension::Readmit)
         && channel.allows_streams()
         && !channel.is_for_services;

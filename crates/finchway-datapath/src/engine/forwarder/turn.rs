@@ -156,6 +156,11 @@ impl Forwarder {
         if let Role::Forwarding(Address { worker, key }) = channel.role
             && forwarded_bytes > 0
         {
+            if let Some(other) = self.channels.get(key).filter(|_| worker == context.index) {
+                // The grant follows the system call.
+                links.prefetch_entry(other.link);
+                context.egress.prefetch_socket(other.socket_index);
+            }
             let next_wait = context.scheduler.is_bulk(flow, now).then_some(last_wait);
             context.send_command(
                 worker,
