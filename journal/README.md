@@ -128,6 +128,9 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [busy-relay-turns](busy-relay-turns.md): False surpluses and single-cell writes among 2,000 downloads.
 - [busy-relay-roofline](busy-relay-roofline.md): Where that relay's CPU time goes, its use of the line, and 10 Gbit/s.
 - [cpu-quota](cpu-quota.md): Slowing bulk under a cgroup's CPU quota.
+- [busy-relay-time](busy-relay-time.md): That relay's time beside its limit, where exchanges wait, and prefetching.
+- [early-turns](early-turns.md): Bulk turns in the writes of the floor and of control frames.
+- [million-clients](million-clients.md): A guard, a middle and an exit with their shares of a million clients.
 - [flat-out-cpu](flat-out-cpu.md): Throughput per core, against Tor's.
 - [tls-records](tls-records.md): Why the data path protects TLS records itself.
 - [cell-buffers](cell-buffers.md): Where a queued cell is stored.

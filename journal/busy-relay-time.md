@@ -1,0 +1,88 @@
+# Where a busy relay's time goes
+
+**Problem.** A middle with 1 Gbit/s, 3,000 links and 25,000 circuits needed 102% of the CPU time per byte of 0.3.0, and a guard 92%. The target is 75%.
+Their excess p99 was 21 and 19 ms, against a target of 20 and a goal of 10. [busy-relay-roofline.md](busy-relay-roofline.md) has the earlier work.
+
+**Outcome.** The middle needs 86% of that time, and the guard 86%, so **the CPU target is missed**. Both are within about twice their floor.
+
+Full-size figures are from an idle 32-core AMD EPYC guest, with four runs at a time on eight cores each. Profiles are from five Intel vCPUs of a loaded guest, which can emulate only 40% of the
+scenario: 400 Mbit/s, 1,200 links and 10,000 circuits. Neither guest has hardware counters.
+
+## The result beside the limit
+
+| `busy-middle:symmetric` | Limit | How it is counted | Measured |
+|---|--:|---|--:|
+| Cores | 0.39 | A forwarder that only reads, encrypts three times and writes the protocol's 15,000 messages a second, plus the handshakes. On this kind of host it took 0.44 | 0.80 to 0.83 |
+| Median exchange, ms | 40.2 | The path, and 8 kB on each of two lines | 45.8 |
+| Slowest 1%, ms | about 50 | The same, and the wait for an ACK that Linux imposes on an idle socket; see [below](#where-exchanges-wait) | 68 |
+
+The worker computes for 75 to 79% of the time. It waits for its tick or the pacer in the rest, and never for a disk or a lock. Shares of the relay's CPU time, after the changes below:
+
+| Kernel | % | User | % |
+|---|--:|---|--:|
+| Sending | 13 | AES-GCM | 11 |
+| The emulated driver, for data and for the ACKs that reads send | 7 | Copies and the allocator | 4 |
+| Receiving | 8 | Write path | 10 |
+| `TCP_INFO` and `ioctl` | 3 | Read path and events | 9 |
+| `epoll`, sleeping, entry | 3 | Scheduler | 7 |
+| | | Downlink's and uplink's controllers | 8 |
+| | | Sweeps, timers, clock, circuit setup and the rest | 11 |
+| Control and handshake threads, in both modes | 7 | | |
+
+TCP's input, with the processing of ACKs, runs in the emulation's threads, and is in neither the limit nor the measurement. A real host pays for it.
+Outside the cipher, no function has 2%. The hot instructions are first loads of links, channels, keys and cells.
+
+## Where exchanges wait
+
+Timestamps at each step of 75,000 exchanges, in one run. Each cell has the median, and the mean of the slowest 1% of the exchanges, in ms beyond the path's 40.
+
+| Step | Idle | Loaded |
+|---|---|---|
+| Request: downlink FIFO and tick | 0.5, 0.5 | 1.4, 3.0 |
+| Request: the relay's queues | 0.1, 0.2 | 0.3, 0.5 |
+| Request: socket and uplink FIFO | 0.2, 1.3 | 0.6, 2.2 |
+| Answer: downlink FIFO and tick | 0.5, 0.6 | 1.5, 3.2 |
+| Answer: the relay's queues | 0.1, 0.2 | 0.3, 0.9 |
+| **Answer: socket and uplink FIFO** | 0.3, **21.2** | 0.7, **22.0** |
+
+**The last exchanges are last because their answer needs an eleventh segment.** Linux resets an idle socket's congestion window to ten. Half of the late answers had over 13.5 kB, and most found nothing in flight.
+In this run all answers of seven large cells were late, 4.6% of the exchanges: TLS records of two segments, which [cold links](cold-links.md) had just got, made them a few bytes too long.
+That raised the idle p99 from 55 to 62 ms, and the excess p99 to 25. With records of three segments they fit again. Then only answers that find a heartbeat or another answer in flight wait, for a part of a round trip.
+
+| `net.ipv4.tcp_slow_start_after_idle`, with records of two segments | Idle p99 | Loaded p99 | Excess p99 |
+|---|---|---|---|
+| 1, the default | 62, 62, 62 | 68, 69, 90 | 26, 27, 48 |
+| 0 | 45, 47 | 61, 57 | 19, 15 |
+
+So that setting now helps under load too, which it did not in a prototype of 0.3.0. No socket option replaces it ([tick.md](tick.md#idle-windows)).
+
+## What each change gains by itself
+
+Whole runs differ by 5 to 15%, more than most changes gain. So an instrumented worker switched each prefetch on or off at random every 40 ms, and we regressed its CPU time on the switches,
+the bytes, the writes and the reads. One run then resolves 1%.
+
+| Change | 40%, Intel | Full size, EPYC | Kept |
+|---|---|---|---|
+| Prefetch the state of all links that have an event, before handling the first | -13 ± 4 of 490 ms/s | -16 ± 5 of 780 | yes |
+| Prefetch the next five writes' state before each system call, one dependent load per write | -5 ± 4 | -10 ± 5 | yes |
+| Also what keys and maps point to, which takes the one `unsafe` load of `prefetch.rs` | -11 ± 4 | -3 ± 5 | yes |
+| Prefetch links in the downlink's reports | -5 ± 4 | 0 ± 5 | yes |
+| Prefetch the other channel and its flow while a cell is opened | +2 ± 4 | | no |
+| No urgent division among 128 or more links | +3 ± 4. We had guessed 100 divisions a second, and counted 19 | | no |
+| Hash maps for the classifier's trees, and a selection for its sort | 20 to 11 ms/s, in two profiles | | yes |
+| [Turns in writes that happen anyway](early-turns.md) | 19% fewer writes | 11% fewer writes, 3% less time | yes |
+| Peers may write 0.3 ms of the downlink at once, not 0.1 | 30% fewer reads, 2% less time, and 3 ms more at the median | | no |
+| `MADV_COLLAPSE` on the heap, of which a third is in huge pages | 7% less user time, once. A call took up to 10 ms, and the heap grew by 14 MiB | | no |
+| `net.ipv4.tcp_min_tso_segs = 16` on the host | Sending took 88 ms/s instead of 107, in two profiles | 7.3 and 6.3 ns per byte, against 7.0 to 7.4 | not ours to set |
+
+**The middle's regression was the emulation's.** Emulated peers closed every monitor connection, so the middle opened 3,000 new ones after 2, 4, 8 and 16 s. Its control thread took 64 ms/s, and takes 19 now that they answer.
+A guard opens none, and neither did 0.3.0. The authority, which probes every emulated relay, could also run on the relay's CPUs. Figures against 0.3.0 include this correction, and [heartbeats](heartbeats.md) at half their former rate.
+
+## What stands in the way
+
+- **CPU time.** The relay is at twice its floor. The kernel, the cipher and the handshakes are half of its time, and 14,000 writes a second are what the protocol needs. The other half would have to fall by a quarter,
+  and is spread over hundreds of functions. Prefetching, which removes the misses whose addresses are known in advance, gained 4 to 6% of the total.
+  Fat link-time optimization would add [5 to 7%](flat-out-cpu.md), for twice the build time. Smaller state would help too, since each timestamp has 16 bytes; we did not try it.
+- **Delay.** The goal of 10 ms of excess is below the idle relay's own tail, which the kernel's initial window sets. Only the host's sysctl or a route's `initcwnd` removes that.
+  The load adds 4 ms at the median: two ticks, and the two FIFOs at 97% of the line.
+- **Idle links.** With 13,000 of them, the sweep that visits each ten times a second takes 0.07 core and the timer heap 0.04, of 0.48. We left both, because they time the teardowns of P2.
