@@ -176,6 +176,20 @@ A first version of the script closed 5 s after its last write, before slow downl
 
 The price is 24 kB more of retained bytes for each narrowed stream, and a turn of over 18 kB opens 30.
 
+### With `tcp_shrink_window`
+
+An independent test found that the larger buffer made this setting worse. Linux then retracts any window below a sixteenth of the buffer, and drops the segments that are under way.
+
+| Cut of 480, without the privilege, at 50 Mbit/s | Cut | Segments dropped beyond the window |
+|---|--:|--:|
+| Before | 7 | 135 |
+| Two first flights, two runs | 36, 15 | 601; not kept |
+| And no read or ACK for three or eight segment times after an arrival at a nearly full buffer | 12, 11 | Not kept |
+| Plain TCP | 34, 36 | |
+
+Every cut had a small congestion window, and none a narrow window. The deferral ran beside the run with 15, so its gain is within the noise, and we dropped it.
+The setting is off by default and the result equals plain TCP's, so the manual lists it as a limit.
+
 ## Remaining risks
 
 We have seen none of these.
