@@ -18,6 +18,7 @@ pub fn list_host_warnings(worker_threads: usize) -> Vec<String> {
     [
         check_tcp_memory(read_file),
         check_connection_table(read_file),
+        check_window_shrinking(read_file),
         check_cpu_quota(read_core_quota(), worker_threads),
     ]
     .into_iter()
@@ -60,6 +61,12 @@ fn check_connection_table(read_file: impl Fn(&str) -> Option<String>) -> Option<
     })
 }
 
+fn check_window_shrinking(read_file: impl Fn(&str) -> Option<String>) -> Option<String> {
+    let text = "net.ipv4.tcp_shrink_window drops segments of paced servers, which can cut their \
+                replies; set it to 0";
+    (read_file("sys/net/ipv4/tcp_shrink_window")?.trim() == "1").then(|| text.to_owned())
+}
+
 /// The workers and the control plane cannot use more than a core each.
 fn check_cpu_quota(core_count: Option<f64>, worker_threads: usize) -> Option<String> {
     let core_count = core_count.filter(|&count| count < (worker_threads + 1) as f64)?;
@@ -93,6 +100,13 @@ mod tests {
             assert_eq!(warning.is_some(), expected.is_some(), "{warning:?}");
             assert!(warning.unwrap_or_default().contains(expected.unwrap_or("")));
         }
+    }
+
+    #[test]
+    fn window_shrinking_is_reported_if_it_is_enabled() {
+        let warnings = [Some("1\n"), Some("0\n"), None]
+            .map(|text| check_window_shrinking(|_| text.map(str::to_owned)).is_some());
+        assert_eq!(warnings, [true, false, false]);
     }
 
     #[test]
