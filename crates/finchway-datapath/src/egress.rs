@@ -1,13 +1,13 @@
 //! Decides how many bytes a socket may receive and when.
 
 mod delay_meter;
+mod extra_packets;
 mod indirect;
 mod kist;
 mod local_destination;
 mod round;
 mod shared_delay;
 mod socket;
-mod tail_packets;
 pub(crate) mod teardown_pacer;
 #[cfg(test)]
 mod tests;
@@ -20,11 +20,11 @@ use std::{
 };
 
 use delay_meter::DelayMeter;
+use extra_packets::ExtraPackets;
 pub use finchway_scheduler::Blocked;
 use finchway_scheduler::{AckDelay, SchedulerKind, TICK, TokenBucket, Urgency, priority::Shard};
 use kist::KistRounds;
 use socket::GatedSocket;
-use tail_packets::TailTimers;
 pub use uplink::Uplink;
 
 use crate::{prefetch::prefetch_value, socket::Socket, table::ChannelKey};
@@ -58,7 +58,7 @@ pub struct Egress {
     uplink: Arc<Uplink>,
     sockets: Vec<Option<GatedSocket>>,
     meter: DelayMeter,
-    tail_timers: TailTimers,
+    extra_packets: ExtraPackets,
     /// Present if the write that is being prepared will be timed: the bytes that it stands for.
     sample_bytes: Option<u64>,
     ticks_until: Instant,
@@ -94,7 +94,7 @@ impl Egress {
             uplink,
             sockets: Vec::new(),
             meter: DelayMeter::default(),
-            tail_timers: TailTimers::new(now),
+            extra_packets: ExtraPackets::new(now),
             sample_bytes: None,
             ticks_until: now,
             pacer_limited_until: now,
@@ -233,7 +233,7 @@ impl Egress {
         let timeouts = [
             poll_at,
             self.continue_at,
-            self.tail_timers.get_next_timeout(),
+            self.extra_packets.get_next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }

@@ -9,6 +9,7 @@ use std::{
 use finchway_scheduler::{
     AckDelay, AckPredictor, CongestionControl, CongestionControlSelector, DeliveryWindow,
     PathDelay, SchedulerKind, SocketWindow, TailTimer, TimeoutRecovery, UNSENT_LOW_WATER_BYTES,
+    WindowKeeper,
 };
 
 use super::{PACKET_HEADER_BYTES, Uplink};
@@ -30,6 +31,7 @@ pub(super) struct GatedSocket {
     pub ack_delay: AckDelay,
     pub path_delay: PathDelay,
     pub tail_timer: TailTimer,
+    pub window_keeper: WindowKeeper,
     timeout_recovery: TimeoutRecovery,
     pub selector: CongestionControlSelector,
     /// Reno is selected, and the host allows it.
@@ -49,6 +51,7 @@ impl GatedSocket {
             ack_delay: AckDelay::new(Duration::ZERO, now),
             path_delay: PathDelay::new(now),
             tail_timer: TailTimer::default(),
+            window_keeper: WindowKeeper::default(),
             timeout_recovery: TimeoutRecovery::default(),
             selector: CongestionControlSelector::default(),
             uses_reno: true,
