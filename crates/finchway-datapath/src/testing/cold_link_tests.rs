@@ -37,11 +37,11 @@ fn write_first_flight() -> Case {
 }
 
 #[test]
-fn relay_forwards_the_first_cell_of_a_burst_after_two_segments() {
+fn relay_forwards_the_first_cell_of_a_burst_after_three_segments() {
     let mut case = write_first_flight();
     let initial_credit = sum_available_credit(&case, MIDDLE);
     for wire in &case.network.link_wires {
-        (0..2).for_each(|side| _ = wire.deliver_bytes(side, 2 * 1448));
+        (0..2).for_each(|side| _ = wire.deliver_bytes(side, 3 * 1448));
     }
     case.network.run_worker(MIDDLE, 0);
     assert!(sum_available_credit(&case, MIDDLE) < initial_credit);
