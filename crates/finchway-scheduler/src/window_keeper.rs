@@ -15,6 +15,8 @@ const REFRESH_DELAY: Duration = Duration::from_millis(170);
 /// A smaller window saves less than one round trip, and a shorter round trip is not worth the packets.
 const MIN_CWND_SEGMENTS: usize = 20;
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(20);
+/// A congested path needs neither a large window nor further packets.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Default)]
 pub struct WindowKeeper {
@@ -64,7 +66,9 @@ impl WindowKeeper {
     /// Takes the latest `sample` at the timeout, and returns whether to send a refresh packet.
     pub fn handle_timeout(&mut self, sample: &TcpSample, now: Instant) -> bool {
         self.state.take_if(|state| {
-            sample.cwnd_segments < MIN_CWND_SEGMENTS || now - state.bulk_written_at > KEEP_DURATION
+            sample.cwnd_segments < MIN_CWND_SEGMENTS
+                || sample.compute_queue_delay() > MAX_QUEUE_DELAY
+                || now - state.bulk_written_at > KEEP_DURATION
         });
         let Some(state) = &mut self.state else {
             return false;
@@ -105,12 +109,16 @@ mod tests {
     }
 
     #[test]
-    fn small_window_or_short_round_trip_gets_no_packet() {
+    fn small_window_short_round_trip_or_queue_gets_no_packet() {
         let near_sample = TcpSample {
             min_rtt: MIN_ROUND_TRIP / 2,
             ..TcpSample::with_window(40, 0)
         };
-        for sample in [near_sample, TcpSample::with_window(10, 0)] {
+        let queued_sample = TcpSample {
+            smoothed_rtt: Duration::from_millis(200),
+            ..TcpSample::with_window(40, 0)
+        };
+        for sample in [near_sample, queued_sample, TcpSample::with_window(10, 0)] {
             assert_eq!(collect_packet_times_ms(sample), []);
         }
     }
