@@ -11,8 +11,8 @@ use clap::builder::RangedU64ValueParser;
 use finchway_config::{Rate, Size, TimeSpan};
 
 use crate::scenario::{
-    Bounds, FaultKind, MachineFault, NodeGroup, NodeKind, RandomFaults, Role, Scenario, Target,
-    Workload, WorkloadKind,
+    Bounds, Fault, FaultKind, MachineFault, NodeGroup, NodeKind, RandomFaults, Role, Scenario,
+    Target, Workload, WorkloadKind,
 };
 
 /// Relay capacity in Mbit/s by quantile, interpolated on a logarithmic scale.
@@ -47,6 +47,10 @@ const PAYLOAD_SHARE: f64 = 0.8;
 /// Keeps a chat flow low-rate in a network with few clients.
 const MIN_CHAT_INTERVAL_SECONDS: f64 = 0.5;
 const MAX_STANDBY_STALL_MS: f64 = 1000.0;
+const MAX_SURVIVOR_STALL_MS: f64 = 1500.0;
+/// An overloaded relay advertises this multiple of its rate.
+const OVERLOAD_FACTOR: u64 = 4;
+const VISITORS_PER_SERVICE: usize = 10;
 const CLIENTS_PER_FETCH_FLOW: usize = 100;
 const RELAYS_PER_SERVER: usize = 13;
 
@@ -73,6 +77,15 @@ pub struct GenerateArguments {
     /// The mean time between two restarts of one relay, or "0 s" for no churn
     #[arg(long, value_name = "DURATION", default_value = "2 h")]
     relay_uptime: TimeSpan,
+    /// Cuts off relays with this share of the capacity together, for 10 s under load
+    #[arg(long, value_name = "PERCENT", value_parser = parse_count(1, 30))]
+    failed_capacity: Option<usize>,
+    /// The share of the capacity whose relays advertise four times their rate
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = parse_count(0, 30))]
+    overloaded_capacity: usize,
+    /// The number of hidden services, each of which has ten further clients
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = parse_count(0, 1000))]
+    hidden_services: usize,
     /// Kills this share of the machines under load, then pauses as many, then cuts off as many
     #[arg(long, value_name = "PERCENT", value_parser = parse_count(1, 30))]
     machine_failures: Option<usize>,
@@ -103,6 +116,7 @@ fn generate_scenario(arguments: &GenerateArguments) -> Scenario {
     };
     scenario.nodes.extend(split_by_region(&authority));
     add_relays(&mut scenario, arguments);
+    overload_relays(&mut scenario, arguments.overloaded_capacity);
     let server = create_group(
         NodeKind::Server,
         "server",
@@ -110,21 +124,28 @@ fn generate_scenario(arguments: &GenerateArguments) -> Scenario {
     );
     scenario.nodes.extend(split_by_region(&server));
     add_clients(&mut scenario, arguments);
+    add_services(&mut scenario, arguments);
     scenario.external_machine_faults = arguments.external_failures;
     if arguments.machine_failures.is_some() || arguments.external_failures {
         scenario.phases.loaded = from_seconds(75.0);
-        let target = Target {
-            max: Some(MAX_STANDBY_STALL_MS),
-            ..Target::default()
-        };
-        scenario
-            .targets
-            .insert("history.standby_stall_ms.p99".to_owned(), target);
-    } else {
+        add_target(
+            &mut scenario,
+            "history.standby_stall_ms.p99",
+            MAX_STANDBY_STALL_MS,
+        );
+    } else if arguments.failed_capacity.is_none() {
         add_fetches(&mut scenario, arguments);
     }
     add_faults(&mut scenario, arguments);
     scenario
+}
+
+fn add_target(scenario: &mut Scenario, path: &str, max: f64) {
+    let target = Target {
+        max: Some(max),
+        ..Target::default()
+    };
+    scenario.targets.insert(path.to_owned(), target);
 }
 
 fn add_relays(scenario: &mut Scenario, arguments: &GenerateArguments) {
@@ -154,6 +175,82 @@ fn add_relays(scenario: &mut Scenario, arguments: &GenerateArguments) {
     }
 }
 
+/// Returns the group and the name of evenly spaced relays that have `percent` of the capacity, and about
+/// as much of each class and region.
+fn select_relays(scenario: &Scenario, percent: usize) -> Vec<(String, String)> {
+    let mut deficit = 0.0;
+    let relays = scenario.list_nodes().into_iter().filter(|node| {
+        let Some(rate) = node.group.uplink.filter(|_| node.matches("relay")) else {
+            return false;
+        };
+        let rate = rate.as_bytes_per_second() as f64;
+        deficit += rate * percent as f64 / 100.0;
+        let is_selected = deficit >= rate / 2.0;
+        deficit -= f64::from(is_selected) * rate;
+        is_selected
+    });
+    Vec::from_iter(relays.map(|node| (node.group.name.clone(), node.name)))
+}
+
+/// Moves each selected relay to a group of its own, whose weight exceeds its rate.
+fn overload_relays(scenario: &mut Scenario, percent: usize) {
+    for (group_name, name) in select_relays(scenario, percent) {
+        let mut groups = scenario.nodes.iter_mut();
+        let group = (groups.find(|group| group.name == group_name)).expect("the relay has a group");
+        group.count -= 1;
+        let rate = group.uplink.expect("a relay has an uplink");
+        let claim = Rate::from_bits_per_second(OVERLOAD_FACTOR * rate.as_bits_per_second());
+        let mut relay = NodeGroup {
+            name: format!("{name}-overloaded"),
+            count: 1,
+            settings: toml::toml! { advertised_bandwidth = (claim.to_string()) },
+            ..group.clone()
+        };
+        relay.labels.push("overloaded".to_owned());
+        scenario.nodes.push(relay);
+    }
+    scenario.nodes.retain(|group| group.count > 0);
+}
+
+fn add_services(scenario: &mut Scenario, arguments: &GenerateArguments) {
+    if arguments.hidden_services == 0 {
+        return;
+    }
+    let service = create_group(NodeKind::Service, "service", arguments.hidden_services);
+    scenario.nodes.extend(split_by_region(&service));
+    let count = VISITORS_PER_SERVICE * arguments.hidden_services;
+    let workload = Workload {
+        to: "service".to_owned(),
+        interval: spread_interval(PROBE_INTERVAL_SECONDS),
+        ..add_client_group(scenario, "visit", count, arguments)
+    };
+    scenario.workloads.push(workload);
+}
+
+/// Adds `count` clients, and returns a workload in which each opens one stream as the load starts.
+fn add_client_group(
+    scenario: &mut Scenario,
+    name: &str,
+    count: usize,
+    arguments: &GenerateArguments,
+) -> Workload {
+    let label = format!("{name}-client");
+    let process_count = count.div_ceil(arguments.clients_per_process);
+    scenario.nodes.extend(split_by_region(&NodeGroup {
+        clients_per_process: count.div_ceil(process_count),
+        ..create_group(NodeKind::Client, &label, process_count)
+    }));
+    Workload {
+        name: name.to_owned(),
+        count,
+        from: label,
+        retry_refusals: true,
+        start: Some(TimeSpan::default()),
+        start_spread: Some(from_seconds(OPENING_SECONDS)),
+        ..Workload::default()
+    }
+}
+
 fn add_clients(scenario: &mut Scenario, arguments: &GenerateArguments) {
     let bulk_share = arguments.bulk_clients as f64 / 100.0;
     let classes = [
@@ -172,21 +269,9 @@ fn add_clients(scenario: &mut Scenario, arguments: &GenerateArguments) {
         ),
     ];
     for ((name, kind), count) in apportion_count(arguments.clients, classes) {
-        let label = format!("{name}-client");
-        let process_count = count.div_ceil(arguments.clients_per_process);
-        scenario.nodes.extend(split_by_region(&NodeGroup {
-            clients_per_process: count.div_ceil(process_count),
-            ..create_group(NodeKind::Client, &label, process_count)
-        }));
         let mut workload = Workload {
-            name: name.to_owned(),
             kind,
-            count,
-            from: label,
-            retry_refusals: true,
-            start: Some(TimeSpan::default()),
-            start_spread: Some(from_seconds(OPENING_SECONDS)),
-            ..Workload::default()
+            ..add_client_group(scenario, name, count, arguments)
         };
         if name == "probe" {
             (workload.start, workload.start_spread) = (None, None);
@@ -198,7 +283,7 @@ fn add_clients(scenario: &mut Scenario, arguments: &GenerateArguments) {
     }
 }
 
-/// New circuits under load exercise admission. After machine failures the resumes do that.
+/// New circuits under load exercise admission. After failures the resumes do that.
 fn add_fetches(scenario: &mut Scenario, arguments: &GenerateArguments) {
     scenario.workloads.push(Workload {
         name: "fetch".to_owned(),
@@ -240,6 +325,21 @@ fn add_faults(scenario: &mut Scenario, arguments: &GenerateArguments) {
             duration: spread_interval(10.0),
             max_concurrent: arguments.relays / 20,
         }));
+    if let Some(percent) = arguments.failed_capacity {
+        let relays = select_relays(scenario, percent).into_iter();
+        scenario.faults.extend(relays.map(|(_, node)| Fault {
+            at: from_seconds(20.0),
+            kind: FaultKind::Cut,
+            node,
+            peer: None,
+            duration: Some(from_seconds(10.0)),
+        }));
+        add_target(
+            scenario,
+            "history.survivor_stall_ms.p99",
+            MAX_SURVIVOR_STALL_MS,
+        );
+    }
     if let Some(percent) = arguments.machine_failures {
         let faults = [
             (20.0, FaultKind::Kill),
@@ -332,6 +432,9 @@ mod tests {
             rate_divisor,
             bulk_clients: 8,
             relay_uptime: from_seconds(7200.0),
+            failed_capacity: Some(20),
+            overloaded_capacity: 5,
+            hidden_services: 2,
             machine_failures: Some(5),
             external_failures: false,
         });
@@ -362,6 +465,28 @@ mod tests {
                 "p{percent} is {actual}"
             );
         }
+    }
+
+    #[test]
+    fn failed_and_overloaded_relays_have_their_shares_of_the_capacity() {
+        let scenario = load_scenario(640, 6000, 10);
+        let sum_rates = |selector: &str| -> u64 {
+            let nodes = scenario
+                .list_nodes()
+                .into_iter()
+                .filter(|node| node.matches(selector));
+            nodes
+                .map(|node| node.group.uplink.unwrap().as_bytes_per_second())
+                .sum()
+        };
+        let failed_rate = scenario
+            .faults
+            .iter()
+            .map(|fault| sum_rates(&fault.node))
+            .sum();
+        let percents = [failed_rate, sum_rates("overloaded")]
+            .map(|rate| (100.0 * rate as f64 / sum_rates("relay") as f64).round());
+        assert_eq!(percents, [20.0, 5.0]);
     }
 
     #[test]

@@ -24,6 +24,7 @@ use self::{
     disruption::Disruptions,
     failover::FailoverReport,
     integrity::IntegrityReport,
+    standby::{Survivor, measure_stalls},
     timing::{FaultTiming, LinkTiming},
     topology::Topology,
 };
@@ -50,6 +51,8 @@ pub struct HistoryReport {
     pub failover: FailoverReport,
     /// Beyond a round trip, for the streams whose ends and standby a fault has spared.
     pub standby_stall_ms: Distribution,
+    /// The same for all streams that keep their ends and a guard, also if they need a new circuit.
+    pub survivor_stall_ms: Distribution,
     #[serde(flatten)]
     pub links: LinkTiming,
     /// For each workload that a fault hit, its records without the periods of disruption.
@@ -80,7 +83,8 @@ impl HistoryReport {
             integrity: IntegrityReport::new(&topology, records),
             faults: FaultTiming::new(&disruptions, &records.faults),
             failover: FailoverReport::new(&disruptions, records),
-            standby_stall_ms: standby::measure_standby_stalls(&topology, &disruptions, records),
+            standby_stall_ms: measure_stalls(Survivor::Standby, &topology, &disruptions, records),
+            survivor_stall_ms: measure_stalls(Survivor::Guard, &topology, &disruptions, records),
             links: LinkTiming::new(&topology),
             undisrupted_workloads,
             unexplained_resets: resets::find_unexplained_resets(&topology, &disruptions, records),

@@ -1,4 +1,4 @@
-//! How long streams stall when a fault spares their ends and their standby.
+//! How long streams stall when a fault spares their ends, and their standby or a guard.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -15,9 +15,18 @@ struct Circuit<'a> {
     lifetime: Range<Duration>,
 }
 
-/// Returns, for each such stream and fault, the longest wait of the application during that fault,
+/// What the faults of one moment have to spare, besides a stream's ends.
+#[derive(Clone, Copy)]
+pub enum Survivor {
+    Standby,
+    /// The guard of the stream's circuit, or that of its standby.
+    Guard,
+}
+
+/// Returns, for each stream and fault with a `survivor`, the longest wait of the application during that fault,
 /// less the flow's shortest round trip if it measures any. A stream that did not wait has no sample.
-pub fn measure_standby_stalls(
+pub fn measure_stalls(
+    survivor: Survivor,
     topology: &Topology,
     disruptions: &Disruptions,
     records: &Records,
@@ -50,7 +59,7 @@ pub fn measure_standby_stalls(
     let stalls = disruptions.0.iter().filter_map(|disruption| {
         let flow = disruption
             .flow
-            .filter(|_| has_intact_standby(disruption, &circuits, topology))?;
+            .filter(|_| has_survivor(survivor, disruption, &circuits, topology))?;
         let outage = disruption.get_wait_period();
         let longest_wait = waits
             .get(&flow)?
@@ -104,7 +113,8 @@ fn find_shared_nodes<'a>(path: &[&'a str]) -> Option<[&'a str; 2]> {
 
 /// A history does not say which circuit is a stream's standby, so every candidate has to be intact.
 /// The answer does not depend on what the stream did after the fault.
-fn has_intact_standby(
+fn has_survivor(
+    survivor: Survivor,
     disruption: &Disruption,
     circuits: &HashMap<[&str; 2], Vec<Circuit>>,
     topology: &Topology,
@@ -119,16 +129,25 @@ fn has_intact_standby(
         return false;
     };
     let time = disruption.fault.period.start;
+    let is_intact = |path: &[&str]| {
+        (topology.list_faults_on_path(path).iter()).all(|(_, fault)| {
+            time + SIMULTANEITY < fault.period.start || get_effect_end(fault) < time
+        })
+    };
     let mut candidates = circuits
         .get(&ends)
         .into_iter()
         .flatten()
         .filter(|circuit| circuit.lifetime.contains(&time) && circuit.path != disruption.path)
         .peekable();
-    candidates.peek().is_some()
-        && candidates
-            .flat_map(|circuit| topology.list_faults_on_path(&circuit.path))
-            .all(|(_, fault)| {
-                time + SIMULTANEITY < fault.period.start || get_effect_end(fault) < time
-            })
+    let has_standby = candidates.peek().is_some();
+    match survivor {
+        Survivor::Standby => has_standby && candidates.all(|circuit| is_intact(&circuit.path)),
+        Survivor::Guard => {
+            let has_guard = |path: &[&str]| is_intact(&path[..2]);
+            is_intact(&ends)
+                && (has_guard(&disruption.path)
+                    || (has_standby && candidates.all(|circuit| has_guard(&circuit.path))))
+        }
+    }
 }

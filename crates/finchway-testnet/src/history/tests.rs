@@ -377,7 +377,7 @@ fn partial_records_of_a_killed_process_are_skipped_and_other_versions_rejected()
 }
 
 #[test]
-fn stall_counts_only_for_a_stream_whose_standby_is_intact() {
+fn stall_counts_only_for_a_stream_whose_standby_or_guard_is_intact() {
     let mut records = load_records();
     for stream in records.histories["client0"].streams.clone() {
         add_connection(&mut records, stream.application_port.unwrap());
@@ -392,6 +392,20 @@ fn stall_counts_only_for_a_stream_whose_standby_is_intact() {
         ..records.faults[0].clone()
     });
     assert_eq!(measure_stalls(&records).sample_count, 0);
+    let measure_survivors =
+        |records: &Records| HistoryReport::new(records).unwrap().survivor_stall_ms;
+    assert_eq!(measure_survivors(&records).max, 2500.0);
+
+    let guards = records
+        .histories
+        .keys()
+        .filter(|name| name.starts_with("guard"));
+    let fault = records.faults[0].clone();
+    records.faults.extend(guards.map(|name| FaultRecord {
+        node: name.clone(),
+        ..fault.clone()
+    }));
+    assert_eq!(measure_survivors(&records).sample_count, 0);
 }
 
 #[test]
