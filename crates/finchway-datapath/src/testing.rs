@@ -19,6 +19,8 @@ mod extension_tests;
 #[cfg(test)]
 mod flood_tests;
 #[cfg(test)]
+mod indirect_link_tests;
+#[cfg(test)]
 mod input_filter_tests;
 #[cfg(test)]
 mod kill_tests;
