@@ -1,13 +1,12 @@
 //! The client's side of HTTP CONNECT and SOCKS5. No message contains credentials.
 
-use std::{fmt, io, net::SocketAddr, str::FromStr};
+use std::{
+    fmt, io,
+    net::{IpAddr, SocketAddr},
+    str::FromStr,
+};
 
 use data_encoding::BASE64;
-use fast_socks5::{
-    AuthenticationMethod, Socks5Command, SocksError,
-    client::{Config, Socks5Stream},
-    util::target_addr::TargetAddr,
-};
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -18,6 +17,7 @@ use super::connect_directly;
 
 const MAX_RESPONSE_HEAD_BYTES: usize = 16 * 1024;
 const MAX_RESPONSE_HEADER_COUNT: usize = 100;
+const INVALID_SOCKS_REPLY: &str = "no valid SOCKS5 reply";
 
 /// A proxy through which a client makes all its connections. Parse it from its URL.
 #[derive(Clone, PartialEq, Eq)]
@@ -170,27 +170,73 @@ async fn read_http_status(mut socket: impl AsyncRead + Unpin) -> io::Result<u16>
     Err(io::Error::other("no valid HTTP response to CONNECT"))
 }
 
+/// Speaks RFC 1928 and 1929, and reads no byte beyond the reply. Both `fast-socks5` and `tokio-socks`
+/// panic on some replies.
 pub async fn request_socks_tunnel(
-    socket: impl AsyncRead + AsyncWrite + Unpin,
+    mut socket: impl AsyncRead + AsyncWrite + Unpin,
     target: SocketAddr,
     credentials: Option<(String, String)>,
 ) -> io::Result<()> {
-    let method = credentials
-        .map(|(username, password)| AuthenticationMethod::Password { username, password });
-    let request = async {
-        let mut stream = Socks5Stream::use_stream(socket, method, Config::default()).await?;
-        (stream.request(Socks5Command::TCPConnect, TargetAddr::Ip(target))).await
+    let rejection = || io::Error::other("the SOCKS5 credentials are missing or wrong");
+    let invalid_reply = || io::Error::other(INVALID_SOCKS_REPLY);
+    let greeting: &[u8] = match credentials {
+        Some(_) => &[5, 2, 0, 2],
+        None => &[5, 1, 0],
     };
-    // The library's own messages contain the username.
-    let cause = match request.await {
-        Ok(_) => return Ok(()),
-        Err(SocksError::ReplyError(reply)) => format!("SOCKS5 reply \"{reply}\""),
-        Err(SocksError::AuthenticationRejected(_) | SocksError::AuthMethodUnacceptable(_)) => {
-            "the SOCKS5 credentials are missing or wrong".to_owned()
+    match (
+        exchange_bytes(&mut socket, greeting, 2).await?.as_slice(),
+        credentials,
+    ) {
+        ([5, 0], _) => {}
+        ([5, 2], Some((username, password))) => {
+            let mut request = vec![1];
+            for text in [username, password] {
+                request.push(text.len().try_into().map_err(|_| rejection())?);
+                request.extend(text.as_bytes());
+            }
+            if exchange_bytes(&mut socket, &request, 2).await?[1] != 0 {
+                return Err(rejection());
+            }
         }
-        Err(_) => "no valid SOCKS5 reply".to_owned(),
+        ([5, _], _) => return Err(rejection()),
+        _ => return Err(invalid_reply()),
+    }
+    let address = match target.ip() {
+        IpAddr::V4(ip) => [&[1], &ip.octets()[..]].concat(),
+        IpAddr::V6(ip) => [&[4], &ip.octets()[..]].concat(),
     };
-    Err(io::Error::other(cause))
+    let request = [&[5, 1, 0], &address[..], &target.port().to_be_bytes()].concat();
+    let address_length = match exchange_bytes(&mut socket, &request, 4).await?[..] {
+        [5, 0, _, 1] => 4,
+        [5, 0, _, 3] => exchange_bytes(&mut socket, &[], 1).await?[0].into(),
+        [5, 0, _, 4] => 16,
+        [5, code @ 1..=u8::MAX, ..] => {
+            let cause = match code {
+                2 => "not allowed; list the ports that the proxy allows in reachable_ports",
+                3 | 4 | 6 => "unreachable",
+                5 => "connection refused",
+                _ => "general failure",
+            };
+            return Err(io::Error::other(format!("SOCKS5 reply {code}, {cause}")));
+        }
+        _ => return Err(invalid_reply()),
+    };
+    let length = address_length + size_of::<u16>();
+    exchange_bytes(&mut socket, &[], length).await.map(drop)
+}
+
+/// Writes `request`, and returns the next `reply_length` bytes.
+async fn exchange_bytes(
+    mut socket: impl AsyncRead + AsyncWrite + Unpin,
+    request: &[u8],
+    reply_length: usize,
+) -> io::Result<Vec<u8>> {
+    let mut reply = vec![0; reply_length];
+    socket.write_all(request).await?;
+    match socket.read_exact(&mut reply).await {
+        Ok(_) => Ok(reply),
+        Err(_) => Err(io::Error::other(INVALID_SOCKS_REPLY)),
+    }
 }
 
 #[cfg(test)]
@@ -199,8 +245,7 @@ mod tests {
 
     use super::*;
 
-    const TARGET: SocketAddr =
-        SocketAddr::new(std::net::IpAddr::V6(std::net::Ipv6Addr::LOCALHOST), 443);
+    const TARGET: SocketAddr = SocketAddr::new(IpAddr::V6(std::net::Ipv6Addr::LOCALHOST), 443);
 
     #[test]
     fn url_keeps_its_credentials_out_of_messages() {
@@ -235,13 +280,33 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn socks_tunnel_leaves_the_bytes_after_the_reply() {
+        for address in [&[1; 5][..], &[3, 1, b'a'], &[4; 17]] {
+            let input = [b"\x05\x02\x01\x00\x05\x00\x00", address, b"\0\0alert"].concat();
+            let (mut input, mut request) = (&input[..], Vec::new());
+            let (socket, credentials) = (join(&mut input, &mut request), ("a".into(), "b".into()));
+            request_socks_tunnel(socket, TARGET, Some(credentials))
+                .await
+                .unwrap();
+            assert_eq!(input, b"alert");
+            let expected = [
+                &b"\x05\x02\x00\x02\x01\x01a\x01b\x05\x01\x00\x04"[..],
+                &[0; 15],
+                &[1, 1, 187],
+            ];
+            assert_eq!(request, expected.concat());
+        }
+    }
+
+    #[tokio::test]
     async fn refusals_name_the_cause_and_no_credentials() {
-        let cases: [(Protocol, &[u8], &str); 6] = [
+        let cases: [(Protocol, &[u8], &str); 7] = [
             (Protocol::Http, b"HTTP/1.1 407 No\r\n\r\n", "credentials"),
             (Protocol::Http, b"HTTP/1.1 403 No\r\n\r\n", "port 443"),
             (Protocol::Http, b"SSH-2.0\r\n", "no valid HTTP"),
             (Protocol::Socks5, b"\x05\x02\x01\x01", "credentials"),
             (Protocol::Socks5, b"\x05\x00\x05\x05\x00\x01", "refused"),
+            (Protocol::Socks5, b"\x05\x00\x05\xf0\x00\x01", "reply 240"),
             (Protocol::Socks5, b"HTTP/1.1 400", "no valid SOCKS5"),
         ];
         for (protocol, input, expected) in cases {
