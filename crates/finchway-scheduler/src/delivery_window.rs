@@ -19,6 +19,9 @@ const TARGET_DELAY: Duration = Duration::from_millis(15);
 /// Bulk is written, and confirmed, in batches of this duration. obfs4 pads each write with about
 /// 700 bytes: at 5 Mbit/s, 10 ms gave a goodput of 68%, and 15 ms 74%.
 const BATCH_DURATION: Duration = Duration::from_millis(15);
+/// Padded confirmations can fill a slow uplink, so a batch grows while the way back has a queue,
+/// up to this. A line of 10 and 1 Mbit/s otherwise had 0.5 s of it.
+const MAX_BATCH_DURATION: Duration = Duration::from_millis(30);
 const MIN_CONFIRMED_BYTES: usize = 4096;
 const MIN_WINDOW_BYTES: f64 = 8192.0;
 /// Bounds the memory for a peer that confirms nothing.
@@ -33,6 +36,7 @@ const PROBE_ROUND_COUNTS: [u32; 2] = [3, 7];
 const MAX_GAIN: f64 = 1.5;
 /// A standing queue would enter the minimum delay, so bulk pauses for one round trip this often.
 const DRAIN_INTERVAL: Duration = Duration::from_secs(5);
+const BASE_WINDOW: Duration = DRAIN_INTERVAL.saturating_add(Duration::from_secs(1));
 /// Keeps a drain well within promise P4.
 const MAX_DRAIN_DURATION: Duration = Duration::from_millis(300);
 /// A confirmation is input, which ends the wait by itself.
@@ -53,6 +57,9 @@ pub struct DeliveryWindow {
     needs_base_sample: bool,
     /// Of the one-way delay in seconds, plus the unknown offset between the clocks.
     base_delay: WindowedMinimum<f64>,
+    /// Of the round trip without the sender's queue.
+    base_round_trip: WindowedMinimum<Duration>,
+    batch_duration: Duration,
     latest_round_trip: Option<Duration>,
     round: Round,
     previous_round: Round,
@@ -85,6 +92,7 @@ struct Request {
 struct Round {
     end_bytes: u64,
     min_queue_delay: Duration,
+    min_return_queue_delay: Duration,
     /// The longest round trip without the sender's queue.
     path_round_trip: Duration,
     /// Bulk has waited for this window, so the round's rate is the path's and not the sender's.
@@ -105,7 +113,9 @@ impl DeliveryWindow {
             },
             pending_requests: VecDeque::new(),
             needs_base_sample: true,
-            base_delay: WindowedMinimum::new(DRAIN_INTERVAL.mul_f64(1.2), now),
+            base_delay: WindowedMinimum::new(BASE_WINDOW, now),
+            base_round_trip: WindowedMinimum::new(BASE_WINDOW, now),
+            batch_duration: BATCH_DURATION,
             latest_round_trip: None,
             round: Round::new(0),
             previous_round: Round::new(0),
@@ -202,8 +212,12 @@ impl DeliveryWindow {
         let queue_delay =
             Duration::from_secs_f64(delay - self.base_delay.record_sample(delay, now));
         self.round.min_queue_delay = self.round.min_queue_delay.min(queue_delay);
-        self.round.path_round_trip =
-            (self.round.path_round_trip).max(round_trip.saturating_sub(queue_delay));
+        let path_round_trip = round_trip.saturating_sub(queue_delay);
+        self.round.path_round_trip = self.round.path_round_trip.max(path_round_trip);
+        let return_queue_delay =
+            path_round_trip - self.base_round_trip.record_sample(path_round_trip, now);
+        self.round.min_return_queue_delay =
+            self.round.min_return_queue_delay.min(return_queue_delay);
         self.rates[0] = match self.latest_round_trip.replace(round_trip) {
             None => MIN_WINDOW_BYTES / (round_trip + TARGET_DELAY).as_secs_f64(),
             Some(_) => {
@@ -237,6 +251,12 @@ impl DeliveryWindow {
                 _ => PROBE_ROUND_COUNTS[1].min(self.queueless_round_count + 1),
             };
         }
+        let factor = match round.min_return_queue_delay > TARGET_DELAY {
+            true => 1.25,
+            false => 0.99,
+        };
+        self.batch_duration =
+            (self.batch_duration.mul_f64(factor)).clamp(BATCH_DURATION, MAX_BATCH_DURATION);
         self.previous_round = round;
     }
 
@@ -261,7 +281,7 @@ impl DeliveryWindow {
     }
 
     pub fn compute_batch_bytes(&self) -> usize {
-        MIN_CONFIRMED_BYTES.max((self.get_rate() * BATCH_DURATION.as_secs_f64()) as usize)
+        MIN_CONFIRMED_BYTES.max((self.get_rate() * self.batch_duration.as_secs_f64()) as usize)
     }
 }
 
@@ -280,6 +300,7 @@ impl Round {
         Self {
             end_bytes,
             min_queue_delay: Duration::MAX,
+            min_return_queue_delay: Duration::MAX,
             path_round_trip: Duration::ZERO,
             is_full: false,
         }
@@ -300,7 +321,7 @@ mod tests {
         link_count: usize,
         rates: [f64; 2],
         max_delay_ms: f64,
-        return_confirmation: impl Fn(f64) -> f64,
+        mut return_confirmation: impl FnMut(f64) -> f64,
     ) {
         let start = Instant::now();
         let create_link = |_| {
@@ -367,9 +388,23 @@ mod tests {
         assert_line(1, [2500.0; 2], 50.0, |time_ms| {
             (time_ms / 60.0).ceil() * 60.0 + 60.0
         });
-        assert_line(1, [2500.0; 2], 50.0, |time_ms| {
+        // A queue on the way back doubles the batches.
+        assert_line(1, [2500.0; 2], 60.0, |time_ms| {
             time_ms + 40.0 + (time_ms / 1000.0).sin().abs() * 100.0
         });
+    }
+
+    #[test]
+    fn confirmations_do_not_overfill_the_way_back() {
+        let (mut idle_at_ms, mut delays_ms) = (0.0f64, Vec::new());
+        assert_line(1, [1250.0; 2], 50.0, |time_ms| {
+            idle_at_ms = idle_at_ms.max(time_ms) + 20.0;
+            delays_ms.extend((time_ms >= DURATION_MS as f64 / 2.0).then_some(idle_at_ms - time_ms));
+            idle_at_ms + 40.0
+        });
+        delays_ms.sort_by(f64::total_cmp);
+        let delay_ms = delays_ms[delays_ms.len() * 99 / 100];
+        assert!(delay_ms < 100.0, "{delay_ms} ms");
     }
 
     #[test]
