@@ -171,12 +171,12 @@ fn stream_outlasts_a_bridge_and_the_transport_and_no_outage_causes_a_direct_conn
     assert_echoes(&stream, &PAYLOAD[..1000]);
 
     drop(second);
-    let message = (testnet.create_connect_command("127.0.0.1", 9)).read_error(1);
-    assert_contains(&message, "no guard is reachable");
-    assert_contains(
-        &message,
-        "bridge 1: transport: the bridge is down or blocked",
-    );
+    (testnet.create_connect_command("127.0.0.1", 9)).read_error(1);
+    wait_until("the status names the cause", || {
+        let problem = testnet.fetch_client_status().problem.unwrap_or_default();
+        problem.starts_with("no guard is reachable")
+            && problem.contains("bridge 1: transport: the bridge is down or blocked")
+    });
     assert_eq!(client.list_destinations(&testnet), addresses.into());
 
     let transport_pid = client.find_transport_pid().unwrap();
