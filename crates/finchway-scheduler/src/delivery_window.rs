@@ -19,9 +19,11 @@ const TARGET_DELAY: Duration = Duration::from_millis(15);
 /// Bulk is written, and confirmed, in batches of this duration. obfs4 pads each write with about
 /// 700 bytes: at 5 Mbit/s, 10 ms gave a goodput of 68%, and 15 ms 74%.
 const BATCH_DURATION: Duration = Duration::from_millis(15);
-/// Padded confirmations can fill a slow uplink, so a batch grows while the way back has a queue,
-/// up to this. A line of 10 and 1 Mbit/s otherwise had 0.5 s of it.
-const MAX_BATCH_DURATION: Duration = Duration::from_millis(30);
+/// Padded confirmations can fill a slow uplink, so batches double for this long after a queue on the
+/// way back. A line of 10 and 1 Mbit/s otherwise had 0.5 s of it.
+const DOUBLING_DURATION: Duration = Duration::from_secs(60);
+/// Above an upload's queue, and a proxy's delayed ACK.
+const MAX_RETURN_QUEUE_DELAY: Duration = Duration::from_millis(50);
 const MIN_CONFIRMED_BYTES: usize = 4096;
 const MIN_WINDOW_BYTES: f64 = 8192.0;
 /// Bounds the memory for a peer that confirms nothing.
@@ -59,7 +61,7 @@ pub struct DeliveryWindow {
     base_delay: WindowedMinimum<f64>,
     /// Of the round trip without the sender's queue.
     base_round_trip: WindowedMinimum<Duration>,
-    batch_duration: Duration,
+    doubling_ends_at: Instant,
     latest_round_trip: Option<Duration>,
     round: Round,
     previous_round: Round,
@@ -115,7 +117,7 @@ impl DeliveryWindow {
             needs_base_sample: true,
             base_delay: WindowedMinimum::new(BASE_WINDOW, now),
             base_round_trip: WindowedMinimum::new(BASE_WINDOW, now),
-            batch_duration: BATCH_DURATION,
+            doubling_ends_at: now,
             latest_round_trip: None,
             round: Round::new(0),
             previous_round: Round::new(0),
@@ -251,12 +253,11 @@ impl DeliveryWindow {
                 _ => PROBE_ROUND_COUNTS[1].min(self.queueless_round_count + 1),
             };
         }
-        let factor = match round.min_return_queue_delay > TARGET_DELAY {
-            true => 1.25,
-            false => 0.99,
-        };
-        self.batch_duration =
-            (self.batch_duration.mul_f64(factor)).clamp(BATCH_DURATION, MAX_BATCH_DURATION);
+        let return_queue_delay =
+            (round.min_return_queue_delay).min(self.previous_round.min_return_queue_delay);
+        if return_queue_delay > MAX_RETURN_QUEUE_DELAY {
+            self.doubling_ends_at = self.delivered.sent_at + DOUBLING_DURATION;
+        }
         self.previous_round = round;
     }
 
@@ -281,7 +282,9 @@ impl DeliveryWindow {
     }
 
     pub fn compute_batch_bytes(&self) -> usize {
-        MIN_CONFIRMED_BYTES.max((self.get_rate() * self.batch_duration.as_secs_f64()) as usize)
+        let is_doubled = self.delivered.sent_at < self.doubling_ends_at;
+        let duration = BATCH_DURATION * if is_doubled { 2 } else { 1 };
+        MIN_CONFIRMED_BYTES.max((self.get_rate() * duration.as_secs_f64()) as usize)
     }
 }
 
@@ -404,7 +407,7 @@ mod tests {
         });
         delays_ms.sort_by(f64::total_cmp);
         let delay_ms = delays_ms[delays_ms.len() * 99 / 100];
-        assert!(delay_ms < 100.0, "{delay_ms} ms");
+        assert!(delay_ms < 50.0, "{delay_ms} ms");
     }
 
     #[test]
