@@ -45,7 +45,8 @@ The costs are that its users share one address's limits at the guard, and that t
 
 obfs4proxy 0.0.14 answers "general failure" when a bridge refuses the connection. The first version passed that on, and a test that expected "connection refused" showed how little it says. So the client checks `cert` and `iat-mode` itself, and names the remaining causes.
 
-`tokio-socks` was the first choice for SOCKS5, and was dropped on reading: its handling of the server's method has an `unimplemented!()`, and release builds abort on a panic. `fast-socks5` was a dependency already.
+`tokio-socks` was the first choice for SOCKS5, and was dropped on reading: its handling of the server's method has an `unimplemented!()`, and release builds abort on a panic. `fast-socks5` was a dependency already, and was used next.
+The fuzz target then made it panic on a reply code above 8, with which any proxy could have stopped the client. So the handshake is now 60 lines of our own.
 
 ## Tests
 
