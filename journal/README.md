@@ -24,6 +24,8 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [cold-start](cold-start.md): The estimate of a relay that has never been loaded. **Replaced** by [rate-controller](rate-controller.md).
 - [congestion-control](congestion-control.md): When a socket uses Reno, BBR or CUBIC.
 - [lossy-paths](lossy-paths.md): Goodput and stalls under random loss.
+- [tail-packets](tail-packets.md): Repairing a lone lost packet in one round trip.
+- [cold-links](cold-links.md): Where a page's time goes: records, credit and idle congestion windows.
 - [second-connection](second-connection.md): Why a link has no second connection for interactive cells.
 
 ## Downlink and flow control

@@ -68,7 +68,7 @@ Chat alone on `lossy-path` (20 ms hops, 0.5% loss), 4,684 exchanges a run, in ms
 
 One timeout delays about a dozen exchanges, so the last column counts few events. We kept 50 ms, which is above a delayed
 ACK. A timeout of 15 ms repairs a lost tail about as soon as a following packet would through RACK. It gained 7 ms, so we
-did not build such a packet.
+did not build such a packet. A link with one circuit [needs it](tail-packets.md).
 
 At 200 ms and 1% (`false-teardown`, 24 downloads for 150 s, delay line 6-8 ms late), no option helped:
 
