@@ -298,9 +298,14 @@ impl Monitor {
         }
     }
 
-    pub fn start_comparison(&mut self, round_trip: Duration, now: Instant) {
+    /// A former primary still names this circuit as its standby. So this one may have streams, and
+    /// then keeps its tolerance for their bulk cells.
+    pub fn start_comparison(&mut self, round_trip: Duration, has_streams: bool, now: Instant) {
         self.comparison = Some(round_trip);
-        self.prober.request_timed_probe(now);
+        match has_streams {
+            true => self.prober.request_probe(now),
+            false => self.prober.request_timed_probe(now),
+        }
     }
 
     /// A transfer that has to return waits behind the stale cells that it left. So it moves only to a
@@ -707,10 +712,26 @@ mod tests {
         let key = crate::table::Table::new().insert(());
         monitor.prober.expect_bulk(now);
         monitor.protect_circuit(CircuitToken([0; 16]), Some(Address { worker: 0, key }), now);
-        monitor.start_comparison(Duration::from_millis(300), now);
+        monitor.start_comparison(Duration::from_millis(300), false, now);
         send_probe(&mut monitor, now);
         let finding = monitor.handle_receipt(1, 0, now + Duration::from_millis(80));
         assert!(matches!(finding, Ok(Some(Finding::FasterThan(..)))));
+    }
+
+    #[test]
+    fn comparison_for_a_former_primary_does_not_stall_a_download() {
+        let now = Instant::now();
+        let mut monitor = Monitor::new(true, now);
+        let content = CellContent {
+            data_length: 1,
+            ..CellContent::default()
+        };
+        monitor.record_cell(content, true, now);
+        monitor.start_comparison(Duration::from_millis(300), true, now);
+        send_probe(&mut monitor, now);
+        let later = now + Duration::from_millis(500);
+        monitor.handle_timeout(later);
+        assert_eq!(monitor.take_health_change(later), None);
     }
 
     #[test]

@@ -83,6 +83,7 @@ impl Sessions {
             return;
         };
         let send_time_ms = multiplexer.encode_send_time(now);
+        let has_streams = !multiplexer.streams.is_empty();
         let monitor = &mut multiplexer.monitor;
         match command {
             FailoverCommand::Protect(..) if !has_move_requests => {}
@@ -97,7 +98,7 @@ impl Sessions {
                 monitor.handle_move_request(request, now)
             }
             FailoverCommand::Compare { round_trip, .. } => {
-                monitor.start_comparison(round_trip, now)
+                monitor.start_comparison(round_trip, has_streams, now)
             }
             FailoverCommand::ForgetStandby(standby) => monitor.forget_standby(standby),
             FailoverCommand::MarkSlow { standby_round_trip } => {
