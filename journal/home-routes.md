@@ -115,11 +115,26 @@ We traced every move in nine runs of the first 20 to 24 s of `failover`. Four ha
 |---|---|---|
 | 959, 1,904 | The home route failed 110 and 160 ms *before* the return. The far end never got the request, and kept sending on the previous circuit. The client discarded that data, so that circuit counted as stalled until the stream's window was used up | Until a voluntary move is confirmed, the stream takes its previous circuit's data. An overdue return is then reversed like any other move, which deletes its exemption |
 | 1,464 | A false stall 0.55 s after the return took the second of two moves. The real fault, 0.4 s later, found none left | A return is not charged to the limit. It needs a full budget and a stall before it, so it stays bounded |
-| 1,018 | A transfer left its working home route for a standby that was cut off | See below |
+| 1,018 | A transfer left its working home route for a standby that was cut off | A circuit with streams keeps its tolerated gap during a comparison |
+
+The third cause is the stall after 155 ms that an earlier section leaves unconfirmed, and probably the false stall of the second row too. We had blamed a move request, and then the progress floor, but a higher minimum gap after a return left a gap of 1,036 ms.
+A log of every stall showed the cause. The former primary still named the home circuit as its standby. When it stalled, it asked for a comparison, which makes a circuit forget its bulk input.
+The next gap of a probe timeout was then a stall, and needed no verified standby.
+
+Longest gaps in ms, in virtual time on Linux 6.12. The second row is a harder variant, which cuts a guard every 4 s, so that each cut meets the returns from the previous one:
+
+| | Before | The first two changes | All three |
+|---|---|---|---|
+| First 20 to 24 s of `failover` | 398, 423, 508, 537, 598, 959, 1,018, 1,464, 1,904 | 451, 457, 499, 537, 797, 1,036 (with that higher minimum) | 414, 456, 525, 583, 745, 963 |
+| The harder variant | | 568, 749, 880, 1,035 | 451, 553, 577 |
 
 A transfer now also keeps its tolerated gap when it returns to a rebuilt circuit, where it started at 1.2 s. What makes a move a return is the circuit that it leaves: one of its own, that still delivers.
 
 Taking the previous circuit's data has a cost. The far end repeats it, about a round trip's worth, and the application sees nothing new meanwhile. It never has fewer bytes than before, but one gap reached 797 ms on a home route that was briefly at the progress floor.
+
+The target of 500 ms is still missed. In the run with 963 ms, a download had returned 0.8 s before a cut of 0.5 s, and stayed on the cut route.
+We suspect that its former circuit was still delivering stale cells, which makes it no usable standby, but that run had no log to confirm it. The run with 745 ms was not traced.
+Only a return that leaves no stale cells would close that window: the far end would have to continue where the old circuit ends, and the client to reorder the two.
 
 Not built:
 

@@ -36,3 +36,19 @@ The slowest exchange in ms, median (worst) of three seeds, in virtual time on Li
 
 What remains is the probe timeout, one build and the move. `shared-credentials` and `browsers-8` did not change in two seeds. `page-load` took
 1,279 and 1,331 ms against 1,261 in one run before.
+
+## 500 downloads that start together
+
+They fill four circuits. One cell for each takes 0.17 s at 50 Mbit/s, and the request a round trip of 0.1 s. Longest gap in ms, in virtual time on Linux 6.12, against a target of 1,000:
+
+| The line of 50 Mbit/s is | `3a9a0cc3` | `71eb11aa` |
+|---|---|---|
+| Every relay's uplink (`shared-transfers:mass`) | 469, 530 | 440, 553 |
+| The same, and the streams open just then | 1,023 | 533, 556 |
+| The client's downlink, behind relays of 500 Mbit/s (`mass-client-line`) | **1,141** | **1,102, 1,115** |
+
+In the last row, three quarters of the streams have their first byte after 0.4 s. The last ones are behind the others' first flights, which fast relays have taken at once. They count as blocked after 0.4 to 0.8 s.
+Some then move to another of the four circuits, whose queue nobody has reported because all its streams are transfers, and only from there to a new one.
+
+We let a blocked stream skip circuits with over 64 streams. That gave 993, 1,177 and 1,215 ms, so it was not kept.
+What stands in the way is the size of those first flights: the exit had sent 18 to 29 kB of each late stream before the client received any of it.
