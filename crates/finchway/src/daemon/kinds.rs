@@ -75,8 +75,12 @@ impl Daemon for Relay {
         }
         let core_count = thread::available_parallelism().map_or(1, usize::from);
         let (rates, data_path) = (load_line_rates(data_directory), &mut settings.data_path);
-        data_path.worker_threads =
-            compute_worker_count(rates, data_path.bandwidth_rate, core_count);
+        data_path.worker_threads = compute_worker_count(
+            rates,
+            data_path.bandwidth_rate,
+            settings.roles.exit,
+            core_count,
+        );
         data_path.worker_threads
     }
 

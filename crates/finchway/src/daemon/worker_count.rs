@@ -5,16 +5,24 @@ use finchway_directory::LineRates;
 /// One worker relays 1 Gbit/s on under a core. The margin keeps a line of that rate at one worker.
 const BYTES_PER_SECOND_PER_WORKER: u64 = 137_500_000;
 
+/// An exit also steers its servers' windows, and one worker fills only 73 to 87% of 1 Gbit/s. See `journal/busy-exit.md`.
+const BYTES_PER_SECOND_PER_EXIT_WORKER: u64 = 75_000_000;
+
 /// Returns the workers for the saved `rates` of a line. A relay forwards no more than its slower
 /// direction or its `bandwidth_rate` allows.
 pub fn compute_worker_count(
     rates: Option<LineRates>,
     bandwidth_rate: Option<u64>,
+    is_exit: bool,
     core_count: usize,
 ) -> usize {
     let line_rate = rates.map_or(0, |rates| rates.uplink.rate.min(rates.downlink.rate));
     let rate = line_rate.min(bandwidth_rate.unwrap_or(u64::MAX));
-    (rate.div_ceil(BYTES_PER_SECOND_PER_WORKER) as usize).clamp(1, core_count)
+    let worker_rate = match is_exit {
+        true => BYTES_PER_SECOND_PER_EXIT_WORKER,
+        false => BYTES_PER_SECOND_PER_WORKER,
+    };
+    (rate.div_ceil(worker_rate) as usize).clamp(1, core_count)
 }
 
 #[cfg(test)]
@@ -27,14 +35,14 @@ mod tests {
     fn worker_count_follows_the_slower_direction_up_to_the_core_count() {
         const MBIT: u64 = 125_000;
 
-        assert_eq!(compute_worker_count(None, None, 32), 1);
-        for (line_mbit, ceiling_mbit, core_count, expected_count) in [
-            ([20, 100], None, 32, 1),
-            ([1000, 1000], None, 32, 1),
-            ([1000, 10_000], None, 32, 1),
-            ([2500, 2500], None, 32, 3),
-            ([10_000, 10_000], None, 4, 4),
-            ([10_000, 10_000], Some(500), 32, 1),
+        assert_eq!(compute_worker_count(None, None, true, 32), 1);
+        for (line_mbit, ceiling_mbit, core_count, expected_counts) in [
+            ([20, 100], None, 32, [1, 1]),
+            ([1000, 1000], None, 32, [1, 2]),
+            ([1000, 10_000], None, 32, [1, 2]),
+            ([2500, 2500], None, 32, [3, 5]),
+            ([10_000, 10_000], None, 4, [4, 4]),
+            ([10_000, 10_000], Some(500), 32, [1, 1]),
         ] {
             let [uplink, downlink] = line_mbit.map(|mbit| TestedRate {
                 rate: mbit * MBIT,
@@ -43,8 +51,9 @@ mod tests {
             let rates = Some(LineRates { uplink, downlink });
             let ceiling = ceiling_mbit.map(|mbit| mbit * MBIT);
             assert_eq!(
-                compute_worker_count(rates, ceiling, core_count),
-                expected_count
+                [false, true]
+                    .map(|is_exit| compute_worker_count(rates, ceiling, is_exit, core_count)),
+                expected_counts
             );
         }
     }
