@@ -32,7 +32,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 
 - [window-leases](window-leases.md): A first flight for every server, and further bytes as leases of one budget.
 - [window-restoration](window-restoration.md): Announcing a window to a silent server, and withdrawing only in surges of downloads.
-- [busy-exit](busy-exit.md): Pages through a saturated exit, its CPU time at 1 Gbit/s, and which window rules matter.
+- [busy-exit](busy-exit.md): Pages through a saturated exit, why its streams failed at 1 Gbit/s, its CPU time, its limits, and which window rules matter.
 - [window-helper](window-helper.md): The privileged process that withdraws a window.
 - [bandwidth-controller](bandwidth-controller.md): One downlink controller for all workers, and limits that rise again.
 - [bottleneck-classifier](bottleneck-classifier.md): One classifier of delay for both directions: slow clients, false delay and hidden delay.

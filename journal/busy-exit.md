@@ -18,7 +18,7 @@ Near downloads still get a third less. In a trace, both kinds had a weight near 
 
 The test of the line also shortened the late start of simultaneous downloads: the last first byte of `symmetric-50` came after 0.43 s instead of 0.75 (one run).
 
-## 1 Gbit/s
+## 1 Gbit/s: first attempts
 
 `busy-exit:symmetric` in real time on 16 cores, one run each. The first four ran while the host withheld some CPU time, and the last two missed an `emulation` target, so none is a result. They show that **one worker does not carry this load**.
 
@@ -35,8 +35,107 @@ Some streams failed in each of the first four. None of the three changes was kep
 `sendmsg` takes 21% and `recv` 6%. No lock is among the 44 most expensive functions, so the budget's locks stay.
 About 12% goes to visiting streams: `update_stream`, `poll_read`, `request_turn`, the sweep and the heap of timers. Each arrival and each turn adds up to three timers, so one timer per stream is the next thing to try.
 
-The case `distant` has 30,000 streams to servers 1 to 150 ms away. It needs a limit of over 35,000 descriptors, and our hosts had 20,000. With 14,000 streams its downloads never started, at half a core, and we did not find out why.
+The case `distant` has 30,000 streams to servers 1 to 150 ms away. It needs a limit of over 35,000 descriptors, and our hosts had 20,000. With 14,000 streams its downloads never started, at half a core: [they were refused](#descriptors-and-lookups).
 With 1,500 streams on 50 Mbit/s it used 97% of the line and added 28 ms. It sends no name lookups.
+
+## Why streams failed
+
+We counted the worker's events each second, at half of the scenario's size. The host withheld up to 40% of its CPU time, so only the counts are exact.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| **Turns filled the memory.** A turn opened at least 1 ms of the line, or 64 kB, and 2,000 of them wait for their circuits | Sockets held 80 kB each, and elastic memory was at its limit. New streams were reset with `Overloaded` | A step is one transfer's share of 250 ms, and at least a first window. No such reset in the six runs of `busy-exit:symmetric` below |
+| **Ordinary chat counted as a backlog.** One iteration at 1 Gbit/s reads more than four requests, and turns shrank to a segment while those waited | A backlog in up to 63% of the reports, with one to five requests held | The count scales with the rate. A turn's least size no longer depends on lateness |
+| **Both floors were per iteration.** A round had 16 writes, and the servers' bucket kept 14 ms | With a third of a core, 19 iterations a second made 257 writes of the floor and 40 turns for 800 admitted downloads. Chat took 5.9 s | The floor has 4,000 writes a second, and the bucket keeps a whole iteration. With both, and a better prediction of answers: 1,800 writes and 330 turns for 600 downloads, and 0.3 s (one run each) |
+| A worker that lags by 25 ms refuses circuits | `event_loop_lag` | None: that is P5 |
+
+With half a core for that load, 20 of 1,000 downloads still had a gap of over 1 s, and one of 6.8 s. Most of those had an empty socket; we did not trace why their servers were silent.
+
+## Less work for each stream
+
+| Per second, at half the size | Before | After | Change |
+|---|--:|--:|---|
+| Visits by timers, with chat alone; with downloads | 6,700; 29,000 | 2,800; 10,400 | One timer for each stream, which follows its state |
+| Checks for a lost segment | 3,000; 7,000 | 730; 780 | None behind a full buffer, and one after a message |
+| Visits by the sweep | 20,000; 25,000 | 5,600; 10,700 | An idle stream of a far end is visited once a second. Any mutable access ends that, so no caller has to remember it |
+| All updates of streams | 37,000; 101,000 | 18,000; 48,000 | Those, and one update for a write instead of one for each cell |
+
+A turn that is due also replaces the peek, and a visit prefetches the stream. The host's speed varied twofold, so we have no time for any of these changes by itself.
+
+We had taken the test with 100 stalled uploads for a failure of the memory rules, and gave downloads a larger share. That changed nothing: a peek returns at most 128 kB, and the stream then waited for its turn.
+The immediate turn moved the slow count from 100 back to 105, where it had been before. The known issue remains.
+
+## Equal shares
+
+In virtual time at a quarter of the size, on Linux 6.12, with one seed, and both changes in one build:
+
+| Change | Before | After |
+|---|---|---|
+| Servers that wait for the budget claim twice their rate. They take only what links leave, so a claim of 1.06 times that rate never grew | With all roles, the exit's downloads had 38 Mbit/s, and the others 72 and 68 | 60, 61 and 57 |
+| A worker leads the others by one transfer's share of a round, not by 5 ms of the line | With two workers, Jain indices of 0.982 as an exit, and 0.953 with all roles | 0.988 and 0.971 |
+
+Some real-time runs still have 0.84 to 0.93. In one trace the fastest downloads had started 1 to 3 s late, and kept the [weight](bulk-weights.md) of younger flows, 2 to 5, for 12 s.
+The load is measured from 10 s after their start. That trace is from a host short of CPU, so it may not be the whole cause.
+
+## One download from a near server
+
+It got 438, 442 and 513 of 1,000 Mbit/s. The servers' own limit fell in steps and stayed flat, as it does [behind a policer](policers.md).
+
+- About 0.2% of the segments were reordered, which at that rate is some in most readings. A reading now needs 2%.
+- Only 80% of each lease arrived, and the rate made up for at most 18 kB of each. So every false measurement was a fifth below the previous one. That bound is now 1 ms of the line.
+
+Together they gave 866 Mbit/s, and 888 over a path of 30 ms (`near-download`, one run each, on an idle host). On a host that withheld 11 and 18% of its time we got 746 and 452; the latter again had such a limit.
+
+## At full size
+
+Release builds ran in real time on a 32-core AMD EPYC guest, with seeds 711 to 713. Three runs shared it at a time, on 10 or 11 cores each, and two for 0.3.0. † marks a missed `emulation` target.
+The build had the counters, and lacked the schedule of servers' flights.
+
+| Run | Added; excess p99, ms | Uplink, % | Longest gap, ms | Jain | Cores | ns per byte |
+|---|---|---|---|---|---|---|
+| 0.3.0, six runs. One reset 16 downloads | -6 to 21 | 63 to 73 | 835 to 8,390 | 0.69 to 0.81 | 1.01 to 1.05 | 12.2 to 14.2 |
+| One worker | 4, 7, 17; 24, 27, 38 | 87, 81, 73 | 504, 555, 695 | 0.84, 0.93, 0.90 | 1.03 to 1.08 | 10.3, 11.5, 12.9 |
+| The default, which stayed at one worker in the second run and probably in the first | 4, 6; 24, 26 | 87, 82 | 540, 542 | 0.99, 0.96 | 1.02, 1.07 | 10.1, 11.3 |
+| The default with two workers† | 5; 25 | 97 | 549 | 0.87 | 1.30 | 11.5 |
+| `busy-all-roles` by default, its worst role | 7, 14, 4; 27, 34, 24 | 97, 97, 94 | 614, 651, 560 | 0.98, 0.97, 0.99 | 0.94 to 1.14 | 9.5, 10.0, 8.6 |
+| The same with one worker† | 10; 29 | 89 | 581 | 0.97 | 1.00 | 9.7 |
+| `busy-exit:symmetric:distant:few-descriptors`†: 13,500 streams | 47; 48 | 94 | 919 | 1.00 | 1.63 | 15.1 |
+| `busy-10-gbit:exit`: 9.28 Gbit/s with seven workers, under `bandwidth_rate` | 1; 21 | | 467 | 1.00 | 4.44 | 3.8 |
+
+**One worker is still saturated**, so an exit now has one for each 600 Mbit/s of its saved rates. Its first test gives only a lower bound on such a line, which can be below that.
+The excess of about 20 ms at any load is the idle tail: the largest answers wait for a second flight.
+
+### Where the time goes
+
+The floor forwarder [takes 0.39 to 0.44 core](busy-relay-roofline.md) as a middle. An exit has half of its link traffic, and the same bytes again on servers' sockets, so we take that as its limit too: about 4 ns per byte.
+The median above is 11.3, or 86% of 0.3.0's, against a target of 75%. At 10 Gbit/s, with nearly the same number of writes, a byte costs 3.8 ns. So the cost is per operation, not per byte.
+
+| Share of a saturated exit's time, at half the size on a busy Intel host | Before | After the changes of timers and sweep, without link-time optimization |
+|---|--:|--:|
+| Worker, user space | 59% | 60% |
+| Of all time: timers and turns; the sweep of streams | 11%; 6% | 8%; 3% |
+| `sendmsg` with the emulated driver; `recv` | 15%; 6% | 11%; 6% |
+| Socket options; the worker's other kernel time | 4%; 7% | 3%; 7% |
+| Control and handshake threads | 9% | 12% |
+
+No function of the user time has 4%. The hot instructions are the first loads of a stream, its socket, its channel and its two scheduler flows, which are separate allocations, and only a quarter of the heap was in huge pages.
+Merging those allocations is the next thing to try.
+
+## Descriptors and lookups
+
+Links and streams together get three quarters of the descriptor limit, and `busy-exit` opens its downloads last. With 14,000 streams and 3,000 links under a limit of 20,000, the exit had simply refused them.
+With 15,500 requested beside 500 links, it refused the surplus with `Busy` or `Overloaded`, and the admitted chat gained 19 to 23 ms at 92% of the line (one run†). 30,000 streams need a limit of 46,000, which our hosts did not allow.
+
+A prototype opened streams to new names on loopback, with a name server that answered after 20 ms. At 1,500 a second, all 12,000 succeeded, with a p99 of 80 ms.
+At 3,000, all 24,000 succeeded, but the five cores of the whole network were saturated, and the p99 was 3.3 s. The exit needed 190 to 230 µs of its control thread and 160 to 240 µs of its worker for each. No scenario has lookups.
+
+## An upgrade
+
+With 8,000 streams, the exit restored them 0.87 s after the command. Its 31 nodes saturated their five cores, so the rest is an upper bound: the longest gap of a download was 3.1 s, and the slowest chat exchange took 3.4 s.
+Of 6,001 exchanges on shared circuits, the p99 was 9.6 s, and 11 had not finished at the end.
+A second run was overloaded before the upgrade, with packets 0.4 s late. It restored its streams after 1.2 s, and chat took up to 6.2 s. Neither is a result: `busy-exit-upgrade` needs about 20 idle cores.
+
+The first run also showed that Linux rejects a withdrawn window which ends before an out-of-order segment. The exit took that error for the loss of its privilege, for up to a second each time. It now concerns only its socket.
 
 ## Which rules matter
 

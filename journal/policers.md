@@ -17,6 +17,7 @@ the estimator concluded that the line had become faster, and the limit rose by h
 | The host's counter of packets out of order | Not built. It cannot tell whose packets they are, so one peer could lower the limit of all |
 | **`tcpi_rcv_ooopack` of eight streams, read every 100 ms** | Chosen. It limits only the servers, which count as one source |
 
+A reading has loss if over [2% of its segments](busy-exit.md#one-download-from-a-near-server) were out of order.
 Two periods in a row with loss on a quarter of the readings, and without a delay, measure the policer. The servers' probe then takes about 15 s to reach that rate again.
 Loss that outlasts three decreases belongs to the paths: the limit ends, and the threshold rises.
 
