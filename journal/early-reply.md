@@ -34,6 +34,20 @@ Linux raises an event on the socket when the acknowledgement arrives, and the ex
 
 Through Tor, the same exchange took 130 ms, because a SOCKS client exits at the server's end of file. The remaining round trip is the price of an exit status that covers the upload, and we keep it.
 
+## All interfaces afterwards
+
+Medians of three runs of a development build, in ms, without the early reply. The library's example starts a client for each request, and so also connects to a guard and builds a circuit.
+
+| | No proxy | SOCKS | `CONNECT` | Plain HTTP | `connect` | `run` | Library |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 kB down | 58 | 184 | 185 | 122 | 186 | 148 | 435 |
+| 3.1 MB down | 198 | 442 | 426 | 370 | 442 | 422 | 702 |
+| 27 MB down | 495 | 1,196 | 1,130 | 1,399 | 1,201 | 1,362 | 1,594 |
+| 3.1 MB up | 236 | 497 | 517 | 536 | 544 | 580 | |
+| 27 MB up | 728 | 1,568 | 1,386 | 1,928 | 1,368 | 1,634 | |
+
+No interface stands out beyond the noise, which reached 60% for the large sizes. Three single runs of 3.1 MB took over 1 s, and were not traced.
+
 ## A wrong lead
 
 Downloads of 27 MB first took 5.5 to 7 s through every interface, and uploads 1.1 s. An exit does not size the windows of a server on loopback, and the method had put 20 ms before such a server.
