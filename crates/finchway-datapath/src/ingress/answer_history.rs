@@ -4,10 +4,10 @@ use std::time::{Duration, Instant};
 
 use finchway_scheduler::RateMeter;
 
-/// Answers predict later ones for about this long. A longer history would hide the start of a surge.
+/// In a burst, answers predict later ones for about this long. A longer history would hide the start of a surge.
 pub(super) const HISTORY_TIME_CONSTANT: Duration = Duration::from_millis(250);
 
-/// A slow exit has only a few answers in that time. Those of this time predict the rest.
+/// A slow exit has only a few answers in that time. Outside a burst, those of this time count.
 const STEADY_TIME_CONSTANT: Duration = Duration::from_secs(2);
 
 /// Independent requests exceed their mean number by up to this many standard deviations, and are no burst.
@@ -109,8 +109,7 @@ impl AnswerHistory {
         let mean_count = self.steady.response_times.get_rate(now);
         let max_count = mean_count + MAX_DEVIATION_COUNT * mean_count.sqrt();
         if (self.awaited_count + held_count) as f64 <= max_count {
-            let fraction = (self.steady).compute_mean_fraction(unknown_fraction, 1.0, now);
-            return self.recent.compute_mean_fraction(fraction, 1.0, now);
+            return (self.steady).compute_mean_fraction(unknown_fraction, 1.0, now);
         }
         let unusual_count = self.awaited_count as f64 - self.recent.response_times.get_rate(now);
         let unknown_count = 1.0 + unusual_count.max(0.0);
