@@ -1,0 +1,100 @@
+# The generated network's slow exits
+
+## Problem
+
+`testnet generate --relays 160 --clients 1500 --rate-divisor 20` added 44 to 50 ms at p99 and carried 54 to 58 Mbit/s with 0.3.0. Afterwards it added 81 to 164 ms and carried 49 to 50
+([many machines](many-machines.md#one-large-machine)). The targets are 35 ms, 50 ms in the first 15 s, and 68 Mbit/s.
+
+Its 24 exits are the bottleneck. Nineteen have 5 Mbit/s, where a segment takes 2.4 ms. Each has about 55 chats that pause for 2.5 s, and 4.5 downloads, with servers 20, 100 or 200 ms away.
+No other scenario had such pauses, or such distances on so slow a line.
+
+## Method
+
+A temporary patch logged every cell at both ends of each link, the exit's requests, turns and arrivals, and the packets of the exits' lines. A script followed each exchange over its 13 steps,
+subtracted the flow's shortest time for each, and replayed the packets through the downlink's shaper to separate its queue from the sender's.
+
+Even 34 relays took over 6 minutes in virtual time. One exit with its share of the load takes one, and showed the same faults. That is now `scenarios/regional-exit.toml`.
+Runs of 160 relays used a release build on an idle 32-core host, in real time. Their clients draw new paths in each run, which alone moves the downloads' maximum flow between 125 and 142 Mbit/s.
+
+## Where the time went
+
+The mean of each step over the slowest 2% of the exchanges, in ms:
+
+| Step | One exit, before (three seeds) | 160 relays, prototype (one run) |
+|---|--:|--:|
+| The exit held the request | **56 to 83** | 1 |
+| The exit's downlink, for the request | 6 to 11 | 9 |
+| The same for the answer | 4 to 6 | 11 |
+| The exit's uplink and congestion windows, toward the server and the middle | 3 to 15 | 15 |
+| From the middle to the guard | 6 to 11 | 5 |
+| All other hops, and the schedulers' queues | up to 3 | 5 |
+| p50; p99 of all exchanges | 14 to 17; 86 to 95 | 12; 42 |
+
+The floor is about 14 ms: an exchange passes four queues of the exit, each behind one large cell. Guards and middles use a third of their lines.
+
+The exits' lines in the prototype's run, in percent, from 12 s after the load's start:
+
+| | Uplink | Downlink |
+|---|--:|--:|
+| Cells and TLS on links | 70.1 | 11.7 |
+| Servers' payload | 6.3 | 60.6 |
+| Headers of both | 5.1 | 3.9 |
+| Bare ACKs | 4.1 | 4.8 |
+| Packets under 200 bytes: heartbeats, credit and probes | 3.0 | 3.8 |
+| Idle | 11.3 | 15.3 |
+
+The downloads' cells had 78 Mbit/s. Their maximum flow is 140 Mbit/s of whole lines, from which chat, uploads and the overhead above leave about 90.
+
+## Causes
+
+**1. A request after a pause of 2 s leased 8 to 27 kB for an answer of 2.5 kB.** The prediction counted the next answer as a whole window, beside those of the last 0.25 s, and a slow exit has only three of those.
+Each lease put the budget 15 to 40 ms in debt, for which the next request waited. The unused leases then returned as a higher rate, in bursts. This came with [window leases](window-leases.md), and is the regression.
+
+Outside a burst, the answers of the last 2 s now predict the next. A burst is more held and awaited requests than their mean plus three standard deviations, and is judged as before.
+A request whose answer is likely to be small does not wait for one large lease either. Our first version did not count held requests, and so let three streams of a sudden wake-up pass: 35 and 58 ms of queue in the unit model.
+
+**2. A distant server's window could not grow.** Linux announces a window only with the ACK of an arrival. A turn waited for two segments, and opened at most 5 ms of the line, which is also two.
+Whenever two flights met in one turn, one was lost for good. Downloads from 200 ms away ended at one turn per round trip, 0.15 Mbit/s, beside near ones with 0.9. A turn may now open three segments.
+
+**3. Flights met in the downlink.** Turns were evenly spaced when they started, not when their flights arrived. Each lease now reserves the line at its time of arrival (`arrival_schedule.rs`), and a turn waits for a free time.
+Distant servers reserve first, and near ones fill the gaps. The bucket still sets the mean rate and the order. This replaces the tenth of the downlink that turns left unused for chat's bursts.
+
+**4. The line's test was discarded.** Relays that start together get only lower bounds, although those were within 3% of the line in nearly all cases. The controllers then found the rates again from delay, which on this line errs by 15%.
+Uplinks were paced at up to 6.0 Mbit/s, so that bursts waited in the FIFO, or at 4.4 for 10 s. From 4 to 16 Mbit/s, a lower bound is now both controllers' estimate until senders exceed it.
+
+**5. The uplink's rate rose without being used.** An exit that its downlink holds at 92% waits for its pacer most of the time, but builds no standing queue. Its rate crept to 110% of the line.
+Above a settled estimate, the rate now rises only while traffic fills it, and otherwise returns.
+
+## What each change gains
+
+160 relays, with a loaded phase of 28 s and the trace, one run for each row. These are a prototype's figures, before the slower [heartbeats](heartbeats.md). The p99 of 14,400 traced exchanges varies less than the report's, which has 75 flows.
+
+| Changes | Added p99; first 15 s | p99 of all traced exchanges | Downloads, Mbit/s | Uplink estimates of exits, p10 to p90 |
+|---|--:|--:|--:|--:|
+| 1 | 43; 44 | 47 | 52.8 | 93 to 106% |
+| 1 to 3, and 4 for the downlink; flights scheduled at 95% of the limit | 45; 52 | 52 | 60.0 | 95 to 108% |
+| The same without the trace | 53; 72 | | 60.1 | |
+| 1 to 5 | 44; 50 | 46 | 64.0 | 94 to 99% |
+| **Flights scheduled at 105%, less the links' input** | 39; 51 | 42 | 64.8 | 93 to 100% |
+| At 98% | 41; 56 | 45 | 58.5 | 94 to 100% |
+| At 105%, and three segments only for turns that have hardly waited | 29; 33 | 42 | 56.7 | 92 to 100% |
+
+One exit of 5 Mbit/s in virtual time on Linux 6.12, with two to four seeds:
+
+| Changes | p99 of the answer's wait in the downlink, ms | Use of the uplink, % | Downloads, Mbit/s |
+|---|--:|--:|--:|
+| None | 21 to 26 | 82 to 85 | 2.6 to 2.7 |
+| 1 | 18 to 19 | 82 to 86 | 2.7 to 2.9 |
+| 1, and 2 with four segments | 23 to 27 | 86 to 90 | 2.8 to 3.0 |
+| 1, 2 and 4 for the downlink, without the unused tenth | 23 to 31 | 94 to 95 | 3.1 to 3.2 |
+| And the schedule at 95% | 15 to 19 | 87 to 93 | 2.9 to 3.1 |
+| At 82% | 12 to 16 | 86 to 88 | 2.7 to 2.9 |
+
+Changes 4 and 5 were not measured apart for the uplink.
+
+## Wrong guesses
+
+- Admission, weights and the number of workers had no part. The network records no refusal because its load fits, now that spares count as a tenth.
+- Our first trace wrote to a disk from the delay line, and made packets 45 ms late. Downloads then got 32 Mbit/s, and links were limited to 0.2 to 0.5 Mbit/s by their receivers, even by clients without a shaper.
+  We blamed the limits of single links, but with valid timing none was in effect, and removing them changed nothing (59.0 against 60.0 Mbit/s). It does show that **stalls of 45 ms on every path cost a third of the goodput**.
+- The unit model of an exit shows neither cause 2 nor 3, because its kernel is Linux 6.1, whose ACKs extend a window without a turn. `regional-exit` tests them.
