@@ -5,7 +5,7 @@
 `testnet generate --relays 160 --clients 1500 --rate-divisor 20` added 44 to 50 ms at p99 and carried 54 to 58 Mbit/s with 0.3.0. Afterwards it added 81 to 164 ms and carried 49 to 50
 ([many machines](many-machines.md#one-large-machine)). The targets are 35 ms, 50 ms in the first 15 s, and 68 Mbit/s.
 
-Its 24 exits are the bottleneck. Nineteen have 5 Mbit/s, where a segment takes 2.4 ms. Each has about 55 chats that pause for 2.5 s, and 4.5 downloads, with servers 20, 100 or 200 ms away.
+Its 24 exits are the bottleneck. Most have 5 Mbit/s, where a segment takes 2.4 ms. Each has about 55 chats that pause for 2.5 s, and 4.5 downloads, with servers 20, 100 or 200 ms away.
 No other scenario had such pauses, or such distances on so slow a line.
 
 ## Method
@@ -50,7 +50,7 @@ The downloads' cells had 78 Mbit/s. Their maximum flow is 140 Mbit/s of whole li
 **1. A request after a pause of 2 s leased 8 to 27 kB for an answer of 2.5 kB.** The prediction counted the next answer as a whole window, beside those of the last 0.25 s, and a slow exit has only three of those.
 Each lease put the budget 15 to 40 ms in debt, for which the next request waited. The unused leases then returned as a higher rate, in bursts. This came with [window leases](window-leases.md), and is the regression.
 
-Outside a burst, the answers of the last 2 s now predict the next. A burst is more held and awaited requests than their mean plus three standard deviations, and is judged as before.
+Outside a burst, the answers of the last 2 s now predict the next. At first they were only the prior for those of the last 0.25 s, so that each new download still held chat for a moment. A burst is more held and awaited requests than their mean plus three standard deviations, and is judged as before.
 A request whose answer is likely to be small does not wait for one large lease either. Our first version did not count held requests, and so let three streams of a sudden wake-up pass: 35 and 58 ms of queue in the unit model.
 
 **2. A distant server's window could not grow.** Linux announces a window only with the ACK of an arrival. A turn waited for two segments, and opened at most 5 ms of the line, which is also two.
@@ -59,7 +59,7 @@ Whenever two flights met in one turn, one was lost for good. Downloads from 200 
 **3. Flights met in the downlink.** Turns were evenly spaced when they started, not when their flights arrived. Each lease now reserves the line at its time of arrival (`arrival_schedule.rs`), and a turn waits for a free time.
 Distant servers reserve first, and near ones fill the gaps. The bucket still sets the mean rate and the order. This replaces the tenth of the downlink that turns left unused for chat's bursts.
 
-**4. The line's test was discarded.** Relays that start together get only lower bounds, although those were within 3% of the line in nearly all cases. The controllers then found the rates again from delay, which on this line errs by 15%.
+**4. The line's test was discarded.** Relays that start together get only lower bounds, although seven of the eight that we checked were within 2% of the line. The controllers then found the rates again from delay, which on this line errs by 15%.
 Uplinks were paced at up to 6.0 Mbit/s, so that bursts waited in the FIFO, or at 4.4 for 10 s. From 4 to 16 Mbit/s, a lower bound is now both controllers' estimate until senders exceed it.
 
 **5. The uplink's rate rose without being used.** An exit that its downlink holds at 92% waits for its pacer most of the time, but builds no standing queue. Its rate crept to 110% of the line.
@@ -92,9 +92,49 @@ One exit of 5 Mbit/s in virtual time on Linux 6.12, with two to four seeds:
 
 Changes 4 and 5 were not measured apart for the uplink.
 
+## Results
+
+160 relays with the default load, without the trace, one run for each row. Times are in ms.
+
+| Build | Seed | Added p99; first 15 s | Excess p99 of all exchanges | Refusal p99 (count) | Downloads; uploads, Mbit/s | Median exit's uplink |
+|---|--:|--:|--:|--:|--:|--:|
+| Before (three runs) | | 81 to 164; 82 to 100 | 92 to 129 | None | 48 to 50 | |
+| All five changes | 4701 | 41; 58 | 46 | 24 (14) | 63.8; 10.1 | 80% |
+| | 4702 | 43; 58 | 46 | 33 (14) | 65.8; 8.2 | 84% |
+| **And the prediction from 2 s alone** | 47901 | 37; 44 | 41 | 3 (6) | 60.0; 10.8 | 80% |
+| | 47902 | 43; 47 | 48 | 7 (4) | 62.8; 7.2 | 80% |
+| | 47903 | 34; 37 | 43 | 30 (13) | 62.3; 7.2 | 82% |
+| Target | | 35; 50 | | 10 | 68 | |
+
+The last three runs also have other changes of the same day, so we cannot attribute their lower goodput. The builds were not run alternately.
+`regional-exit` added 70 to 91 ms at 2.5 to 2.7 Mbit/s before (four runs). It now adds 18 to 34 ms at 2.65 to 3.04 (five seeds on each of three kernels), and misses its own 2.8 Mbit/s in four of five runs on the newest kernel.
+With only distant servers, its downloads had 1.7 to 2.0 Mbit/s, and now 2.6 to 2.8 (four runs each).
+
+With the generator's new options and a loaded phase of 40 s, before the last change, one run each:
+
+| | 20% cut off | 5% cut off, 5% overloaded, four services |
+|---|--:|--:|
+| Stall p50; p99 with an intact standby | 312; 895 | 298; 1,369 |
+| The same for all streams that keep their far end and a guard (target: 1,500) | 439; **3,519** | 326; **1,639** |
+| Added p99 across saturated relays | 50 | **85** |
+| Longest gap that no fault explains | 943 | **1,321** |
+| Refusal p50; p99 (count) | 2.5; **96** (243) | 11; **79** (2,547) |
+| Downloads, Mbit/s | 55.6 | 52.9 |
+
+P1 and P2 held in both. In the second, the four slowest exchanges and the four longest gaps all crossed an overloaded relay. Neither run was traced.
+
+## What stands in the way
+
+- **Delay and goodput now trade against each other at the exit's downlink.** Scheduling flights at 82% of the limit in place of 95% took about 3 ms from each of its two crossings, and 5% from the downloads.
+  Chat's answers take a tenth of that line, arrive unpaced, and come too late for a distant server's turn to yield. A turn of three segments is itself 7 ms.
+- **The downlink's limit averages 90% of the line**, probably because those bursts look like a queue to its estimator.
+- **Each download starts with ten segments**, which queue for up to 24 ms. No window may be smaller without cutting replies.
+- **A refusal crosses the same queues.** One crossing of an exit's downlink has a p99 of 14 ms, which is already above the target.
+- **A stream that loses its standby too** builds a new circuit over round trips of up to 0.7 s. We suspect that for the stalls of 3.5 s.
+
 ## Wrong guesses
 
-- Admission, weights and the number of workers had no part. The network records no refusal because its load fits, now that spares count as a tenth.
+- We suspected admission, weights and the number of workers. We did not vary them, since the trace placed the delay at the exits' windows.
 - Our first trace wrote to a disk from the delay line, and made packets 45 ms late. Downloads then got 32 Mbit/s, and links were limited to 0.2 to 0.5 Mbit/s by their receivers, even by clients without a shaper.
-  We blamed the limits of single links, but with valid timing none was in effect, and removing them changed nothing (59.0 against 60.0 Mbit/s). It does show that **stalls of 45 ms on every path cost a third of the goodput**.
+  We blamed the limits of single links, but with valid timing none was in effect, and removing them changed nothing (59.0 against 60.0 Mbit/s). It does suggest that **stalls of 45 ms on every path cost a third of the goodput**.
 - The unit model of an exit shows neither cause 2 nor 3, because its kernel is Linux 6.1, whose ACKs extend a window without a turn. `regional-exit` tests them.

@@ -181,3 +181,4 @@ Every run missed the three P3 targets, and the first also the limit of 4 ms on l
 
 The added p99 across saturated relays is higher than the earlier 68 ms. The seeds differ, and packets were five to ten times later than in that run, so this does not prove a second regression.
 But the run with the least lateness was the worst. Relays that refuse nothing may be admitting too much; we have not tested that, and 0.3.0 did not run this network in the batch.
+The cause was later [traced to the exits' windows](generated-network.md).
