@@ -51,6 +51,16 @@ Two pauses of 2 s with no time between them are tolerated with 40 ms to spare, i
 
 ## Results
 
+Nine relays and a client with one idle session on loopback, over 30 s, in one run each. Bytes include 66 of headers for each packet.
+
+| | Before | After |
+|---|--:|--:|
+| The client's packets a second, in both directions | 19.5 | 8.7 |
+| A relay's link: packets a second | 10.5 | 4.4 |
+| The same: bytes a second sent | 419 | 188 |
+
+In the prototype's model, the 10 Mbit/s middle has circuits on about 350 of its 1,700 links. By calculation, their heartbeats now take 5.0% of its line. That is at the target, with nothing to spare.
+
 Virtual time on Linux 6.12, one run each:
 
 | Scenario | Before | After |

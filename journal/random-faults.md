@@ -62,6 +62,22 @@ All eleven cases of `transient-faults` recovered, in one run each, just before t
 | `delay2000` | 8.0 | 5.8 | `partition` | 1.5 | 1.4 |
 | `loss5` | 1.0 | 0 | | | |
 
+## What keeps the others from recovering
+
+At `99cbabf`, which had tail packets also behind queues, **41 of 48 networks recovered**, on seeds 3001 to 3048, with a median of 2.5 s. We traced the seven, and five more from an earlier build, by listing each stream's routes and each line's use before and after the fault.
+
+| Cause | Seeds | Verdict |
+|---|---|---|
+| A session had moved to a shorter route through its other guard, and the fault sent it back, 20 to 50 ms slower | 2008, 2011, 3010, 3035 | Not changed. Making the shorter route its home would let latency select the guard |
+| All transfers are back on their routes, and a line of 2 to 4 Mbit/s stays at 80 to 90% of its earlier use | 2007, 2016, 3018, 3022, 3027, 3042 | Open. In three of them a downlink's limit ended at 87% of the line |
+| Transfers keep stalling falsely on a line of 2 Mbit/s, and each return takes 3 s | 3034 | Open |
+| A short crowd's spares were served too slowly | 2015 | The pace now [grows in a crowd too](crowds.md#the-pace-was-off-at-relays-that-knew-only-a-lower-bound) |
+
+**A wrong guess for the second row.** 87% is what the probe's full headroom leaves, and a fault's queue does add that headroom. But discarding it after a measurement that disagrees with the previous one changed the ratio of later to earlier goodput
+only from 0.96, 0.92, 0.87 and 1.05 to 0.96, 0.96, 0.87 and 1.10, in one run on each of four networks. We did not keep it.
+
+With one failure in seven, three seeds would fail every third run of CI, so `random-fault` remains an expected failure there.
+
 ## Feedback loops
 
 [The client's repairs](retry-budget.md#feedback-loops) have their own table. These are the others that we know.

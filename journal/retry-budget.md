@@ -151,6 +151,30 @@ Waiting for the queueing delay failed because a link that is opened during conge
 
 Not built: probes as link frames, which would share packets and cost a quarter as much. They would give a guard a second signal to an exit.
 
+The other cases then took 7.1 and 8.2 s (loss), 6.9 and 7.8 s (delay), 4.1 and 5.1 s (3 Mbit/s), and 9.6 and 10.2 s (four times the size). `no-fault` did not collapse in ten seeds.
+`provider-outage` recovered its goodput in 3 and 9 s, with an excess p99 of 0.65 s.
+
+### Two new features reopened it
+
+Tail packets and the comparison of middles were added next, and each is work that the line has to carry. The second column counts until the last exchange of over 0.35 s.
+
+| Variant | Recovery, s | End of the congestion, s | Collapses without a fault |
+|---|---|---|---|
+| Both | 16.8, 19.1, 27.3, 28.9 | | 2 of 4 |
+| No comparisons | 22.5, 15.8 | 21.6, 15.6 | |
+| No tail packets | 11.7, 10.4 | 11.7, 10.2 | 1 of 4 |
+| Neither | 14.2, 13.0 | 11.6, 11.3 | |
+| No tail packet while the round trip is 55 ms above its minimum | 18.7, 11.5 | 11.7, 11.0 | 2 of 4 |
+| **A round trip 40 ms above its minimum ends the link's lossy state** | 21.5, 10.2, 19.1, 22.9 | 11.6, 9.7, 9.6, 12.2 | |
+| That with 20 ms, which a delayed ACK can reach | 22.1, 10.9, 10.4, 22.9 | 10.5, 10.3, 9.3, 10.0 | |
+
+A full FIFO's losses had made every link lossy for its next 1,000 segments, which on a client's link is minutes. With that ended, the congestion lasts as long as without tail packets.
+Chat's p99 in `lossy-links:relay-loss` stays at 149 and 154 ms; with 20 ms it rose to 179.
+In the two runs of over 20 s that we traced, the rest was a few exchanges of 175 to 240 ms, while the clients built circuits again.
+
+**Still open: the collapse without a fault.** All 72 chats count as interactive at about the same time. Their comparisons add up to 11 builds a second and raise the line's use to about 55%, where one burst of first moves fills it.
+Preventing that takes evidence of a shared queue before a client's first move. The delay of both guards' heartbeats is the candidate, but it is up to 0.7 s old. Not built.
+
 ## Feedback loops
 
 | Loop | Bound |
@@ -161,6 +185,7 @@ Not built: probes as link frames, which would share packets and cost a quarter a
 | Two stalls, third circuit | One in 30 s, from two builds |
 | Stall, move, return to the first route | Only with a full budget of moves; every 2 s, then every tenth of the time since the first stall |
 | Congestion, a longer round trip, a session's return, more circuits | In a backoff, a session returns no sooner than a spare is built |
+| Loss, tail packets, more loss | None on a link whose round trip shows a queue |
 | Late handshake, racing build | Six for each group; the timeout follows the handshakes' durations |
 | Refusal, retry | One probe for each relay and 0.3 s; for spares and standbys, about one a second. Refusals start no backoff |
 | Lost heartbeat, notice, probes, more loss | One notice in 3 s for each circuit, to one end unless it carries bulk. **That is not below the line's capacity**, so it ends only with the teardowns |

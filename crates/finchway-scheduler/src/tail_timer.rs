@@ -14,6 +14,9 @@ const MAX_PACKET_COUNT: u32 = 4;
 /// A link is lossy until it has sent this many segments without a loss. With rarer losses, lost tail
 /// packets delay more cells than the others speed up.
 const LOSSY_SEGMENT_COUNT: u32 = 1000;
+/// A delayed ACK explains this much of a round trip. Beyond it, a full queue explains the losses, and
+/// tail packets would keep it full. See `journal/retry-budget.md`.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(40);
 
 #[derive(Debug, Default)]
 pub struct TailTimer {
@@ -31,8 +34,10 @@ impl TailTimer {
         {
             self.lost_at_segment = Some(sample.sent_segments);
         }
-        self.lost_at_segment
-            .take_if(|index| sample.sent_segments.wrapping_sub(*index) > LOSSY_SEGMENT_COUNT);
+        let has_queue = sample.smoothed_rtt > sample.min_rtt + MAX_QUEUE_DELAY;
+        self.lost_at_segment.take_if(|index| {
+            has_queue || sample.sent_segments.wrapping_sub(*index) > LOSSY_SEGMENT_COUNT
+        });
     }
 
     /// Returns the timeout if it has changed.
@@ -58,7 +63,8 @@ impl TailTimer {
     pub fn handle_timeout(&mut self, sample: &TcpSample, now: Instant) -> bool {
         self.timeout = None;
         // Behind a full window, it would only join the unsent bytes.
-        if sample.unacked_segments == 0 || sample.unsent_bytes > 0 {
+        if self.lost_at_segment.is_none() || sample.unacked_segments == 0 || sample.unsent_bytes > 0
+        {
             return false;
         }
         let delay = match self.packet_count {
@@ -125,6 +131,21 @@ mod tests {
             (previous, now) = (sample, now + Duration::from_secs(1));
             assert_eq!(timer.record_low_rate_write(now).is_some(), is_lossy);
         }
+    }
+
+    #[test]
+    fn losses_behind_a_queue_cause_no_tail_packets_even_after_it_has_drained() {
+        let (mut timer, now) = (create_lossy_timer(), Instant::now());
+        timer.record_low_rate_write(now);
+        let drained = TcpSample::with_window(10, 1);
+        let queued = TcpSample {
+            smoothed_rtt: drained.min_rtt + Duration::from_millis(100),
+            ..drained
+        };
+        timer.handle_sample(&drained, &queued);
+        assert!(!timer.handle_timeout(&queued, now + FIRST_DELAY));
+        timer.handle_sample(&queued, &drained);
+        assert_eq!(timer.record_low_rate_write(now + FIRST_DELAY), None);
     }
 
     #[test]
