@@ -90,7 +90,7 @@ One exit of 5 Mbit/s in virtual time on Linux 6.12, with two to four seeds:
 | And the schedule at 95% | 15 to 19 | 87 to 93 | 2.9 to 3.1 |
 | At 82% | 12 to 16 | 86 to 88 | 2.7 to 2.9 |
 
-Changes 4 and 5 were not measured apart for the uplink.
+Changes 4 and 5 were not measured apart for the uplink. The controller's new unit test fails without 4 but passes without 5, so that rule has no test or figure of its own.
 
 ## Results
 
