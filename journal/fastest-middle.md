@@ -48,6 +48,13 @@ If the winner is the standby's middle, both circuits share it until a new standb
 That is 6% at the median and 11% on average, as the model predicts, and **misses the target**. What stands in the way is the rule that latency selects no exit or guard.
 In the large model, a choice among two exits and both guards would give 142 ms instead of 261, and raise the chance that both ends are hostile from 0.25 to 0.68%.
 
+## Short routes
+
+The first version compared every route over 40 ms. In `shared-line`, whose routes take 85 ms, 72 clients that start together then made 11 builds a second for no gain. That collapsed the line without a fault in about one run of three.
+Routes under 150 ms are now left alone. A middle on another continent adds at least that much, and in `regions-real` every shorter route already has a middle in the best region. The figures above were not measured again.
+Afterwards, none of eight runs of `shared-line:no-fault` collapsed.
+Many clients on longer routes, behind one nearly full line, could still do this. Spreading each client's first comparison over 30 s would about halve their rate, but delays the gain of every new client. It was not built.
+
 ## Slow relays
 
 The pages that took the most round trips mostly crossed a relay under 10 Mbit/s. In the large model, avoiding those lowers a page's p99 from 6.6 to 5.2 s.

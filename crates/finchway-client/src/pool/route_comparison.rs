@@ -25,8 +25,9 @@ use crate::backoff::add_jitter;
 /// A comparison costs two builds, and a third if the standby has the new middle.
 const COMPARISON_BURST_SIZE: f64 = 3.0;
 const COMPARISONS_PER_SECOND: f64 = 1.0 / 30.0;
-/// No user notices what a middle can save of a shorter round trip.
-const MIN_COMPARED_ROUND_TRIP: Duration = Duration::from_millis(40);
+/// A middle on another continent adds at least this much. On a shorter route, the builds would
+/// load the guard's line for little gain.
+const MIN_COMPARED_ROUND_TRIP: Duration = Duration::from_millis(150);
 /// For this long after a refusal, the candidates would compete with streams for admission.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(30);
 /// How often a comparison that has to wait is reconsidered.

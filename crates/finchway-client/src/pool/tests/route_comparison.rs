@@ -96,7 +96,14 @@ fn later_circuits_of_the_path_take_the_fastest_middle_without_a_comparison() {
     simulation.advance_time(1.0);
     assert_ne!(simulation.streams[0].circuit_id, circuit_id);
     assert_eq!(simulation.get_relay(0, HopRole::Middle), middle);
-    simulation.send_circuit_event(0, create_round_trip(100));
+    simulation.send_circuit_event(0, create_round_trip(160));
+    assert!(request_comparison(&mut simulation, 0).is_empty());
+}
+
+#[test]
+fn short_route_is_not_compared() {
+    let mut simulation = start_with_stream();
+    simulation.send_circuit_event(0, create_round_trip(140));
     assert!(request_comparison(&mut simulation, 0).is_empty());
 }
 
