@@ -174,6 +174,7 @@ In the two runs of over 20 s that we traced, the rest was a few exchanges of 175
 
 **Still open: the collapse without a fault.** All 72 chats count as interactive at about the same time. Their comparisons add up to 11 builds a second and raise the line's use to about 55%, where one burst of first moves fills it.
 Preventing that takes evidence of a shared queue before a client's first move. The delay of both guards' heartbeats is the candidate, but it is up to 0.7 s old. Not built.
+Clients [no longer compare](fastest-middle.md#short-routes) routes as short as this scenario's, and none of eight runs collapsed afterwards. Longer routes were not tested.
 
 ## Feedback loops
 
