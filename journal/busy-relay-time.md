@@ -78,6 +78,17 @@ the bytes, the writes and the reads. One run then resolves 1%.
 **The middle's regression was the emulation's.** Emulated peers closed every monitor connection, so the middle opened 3,000 new ones after 2, 4, 8 and 16 s. Its control thread took 64 ms/s, and takes 19 now that they answer.
 A guard opens none, and neither did 0.3.0. The authority, which probes every emulated relay, could also run on the relay's CPUs. Figures against 0.3.0 include this correction, and [heartbeats](heartbeats.md) at half their former rate.
 
+## Relays with few links
+
+Nothing above helps them. `374f6825` and 0.3.0 ran at the same time on the idle host, three times each.
+
+| | 0.3.0 | Current |
+|---|---|---|
+| `symmetric-50`: cores of three relays, at 41 Mbit/s | 0.47, 0.47, 0.48 | **0.49, 0.49, 0.49** |
+| `cpu-bound`: the middle's Gbit per CPU-second | 3.48, 3.50, 3.45 | **3.20, 3.38, 3.30** |
+
+At 50 Mbit/s the cost is [per wake-up](tick.md), and no function of ours has 2% of a profile. Flat out, a profile has 13% in storing cells and loading them again, because the queues exceed the cache.
+
 ## What stands in the way
 
 - **CPU time.** The relay is at twice its floor. The kernel, the cipher and the handshakes are half of its time, and 14,000 writes a second are what the protocol needs. The other half would have to fall by a quarter,

@@ -11,7 +11,7 @@ that count as a tenth. Nearly every circuit has links of its own. The case `quie
 | Middle, 10 Mbit/s | 1,700; 420 | 216 | 46; 41 | 74 | **7.6%**; 4.7% |
 | Exit, 10 Mbit/s | 3,200; 630 | 632 | 29; 21 | 221 | **11.2%; 6.8%** |
 | That exit at 1.5 million | 3,200; 790 | 948 | 26; 19 | 304 | |
-| Guard, 400 Mbit/s | 13,000; all | 20,000 | No valid run | | **6.4%**; 4.7% |
+| Guard, 400 Mbit/s | 13,000; all | 20,000 | No valid run | | **5.8%**; 3.4% |
 
 The slow relays ran once each in virtual time on Linux 6.12. They kept P3 and P4, and no stream was refused or failed. Runs in real time gave the same liveness traffic.
 
