@@ -118,6 +118,16 @@ The last five rows had a fixed pace of 3.5% in a crowd. On a random network of 2
 That is the run of the second row, the strictest. Even it misses P3 and P5. The refused requests of the first second alone take a sixth of a guard's downlink, by calculation, before any relay can answer one, and bulk needs a round trip to make room.
 Refusals had a p99 of 36 to 82 ms in all of the last variants, and a median below 2 ms.
 
+The whole scenario, on three seeds that no tuning had seen:
+
+| Seed | Added p99, ms | Refusal p99, ms | Payload during the crowd, % of before; downloads alone | Recovered after, s |
+|---|--:|--:|--:|--:|
+| 51 | 177 | 85 | 94; 69 | 2.9 |
+| 52 | 76 | 32 | 79; 64 | 5.1 |
+| 53 | 88 | 67 | 82; 64 | 5.2 |
+
+The payload counts each completed exchange at its mean size.
+
 **A crowd at idle relays** (the same scenario without downloads) adds 1.7 s at p99. Counting low-rate traffic twice toward the use gave 1.0 s, but made the downloads of `home-relay` wait for up to 4.5 s, so we did not keep it.
 
 **Not the same kind.** In `slowed-guard:fq_codel`, the rate controller stayed at 698 kB/s on a line of 250, so admission had no true rate to apply any model to. `gradual-chat:slowed` also follows a fall of the line.

@@ -71,5 +71,9 @@ Virtual time on Linux 6.12, one run each:
 
 That run of `failover` had one gap of 869 ms, like those [after a return](home-routes.md#a-fault-soon-after-a-return).
 
+On three later seeds, the first 30 s added 239 to 247 ms. One of them had a gap of 1.95 s: a download that had returned 0.9 s before a pause moved to the standby through the paused middle. Moves do not depend on heartbeats.
+
+An independent model's test ran 111 random chains of three faults, with one-way cuts, on idle and busy links. The slowest teardown took 4.4 s, and none of 180 pauses of 2 s caused one.
+
 **A side effect that we did not trace.** A download beside over a hundred evicted uploads had taken up to 1.8 times as long, for some numbers of uploads.
 With this change it took its usual time for all 14 numbers from 105 to 180 that we tried, so its test now has to pass.

@@ -76,6 +76,13 @@ At `99cbabf`, which had tail packets also behind queues, **41 of 48 networks rec
 **A wrong guess for the second row.** 87% is what the probe's full headroom leaves, and a fault's queue does add that headroom. But discarding it after a measurement that disagrees with the previous one changed the ratio of later to earlier goodput
 only from 0.96, 0.92, 0.87 and 1.05 to 0.96, 0.96, 0.87 and 1.10, in one run on each of four networks. We did not keep it.
 
+Without tail packets behind queues, **34 of 40** recovered, on seeds 4001 to 4040, with a median of 4.0 s. So those packets were not the cause, and the target of 200 is missed. Two of the six were worse than any before, and neither is traced further:
+
+| Seed | Goodput until the end | What the records show |
+|---|--:|---|
+| 4015 | 20% | All lines had dipped for 4.7 s. The transfers keep their routes, and the exit's estimates are right, but its uplink is 30% used. That fits a limit on its servers that stays low, as in `exit-delay-spike` |
+| 4035 | 42% | Five transfers return to a restarted guard, and leave it after 0.1 to 0.8 s. None tries again, and the guard is 3% used |
+
 With one failure in seven, three seeds would fail every third run of CI, so `random-fault` remains an expected failure there.
 
 ## Feedback loops
