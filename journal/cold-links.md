@@ -44,7 +44,7 @@ The link to the guard is always used again. In a network of thousands of relays 
 |---|---|
 | An initial hop credit of 128 or 256 KiB | Cold: 1,495 ms for the page instead of 1,503. Warm: 1,287 instead of 1,365, but 7.61 round trips instead of 7.48 on `regions-real`. It needs a protocol extension, and would quadruple the queue of every slow download |
 | Windows that remember 400 ms, a floor of 192 KiB after a burst, or a later change to short windows | Within 1.5% on four paths, in either direction |
-| Larger stream credit | A client with spare memory grants 256 KiB with the open, which is more than any of these objects. |
+| Larger stream credit | A client with spare memory grants 256 KiB with the open, which is more than any of these objects. With `max_queue_memory` of 16 MiB the page still took 6.33 round trips. |
 | Bulk may fill the whole window in slow start | 9 to 15 ms less for an object, but the p99 of chat on that link rose by 50 ms |
 | No limit on servers' windows, or a larger one for later requests | No change |
 | Ignoring all announced rates, or letting an idle link start at the whole downlink | 8.22 and 8.41 round trips instead of 8.37 |
@@ -77,3 +77,28 @@ So the unexplained 412 ms were the last two rows, which no relay controls. A ser
 The slowest pages had a client in Asia and three intercontinental hops, with a round trip of 683 ms. Those farthest from their limit had the shortest path, 89 ms, on which sending and slow start weigh most.
 
 **What stands in the way** is TCP's initial window on a new link, which only root can raise. With `initcwnd 32`, a hop credit of 128 KiB would save another 110 ms (6.64 round trips instead of 6.96, one run).
+
+## Beside Tor
+
+Release builds ran `regions-real` in real time, Finchway on 12 cores and Tor on the other 20. Cells have the median, the p90 and the p99 in ms.
+
+| Seed | System | Chat | Object | Page | The delay line's lateness at p99 |
+|---|---|---|---|---|--:|
+| 9101 | Finchway | 279, 387, 480 | 845, 1,290, 2,144 | 2,219, 5,275, 6,606 | 6.0, so no result |
+| | Tor | 503, 895, 1,161 | 1,638, 2,708, 4,186 | 3,796, 7,728, 8,385 | 2.0 |
+| 9102 | Finchway | 302, 497, 598 | 961, 1,551, 2,083 | 3,352, 5,874, 7,888 | 10.9, so no result |
+| | Tor | 372, 799, 1,221 | 1,523, 2,434, 4,109 | 4,099, 8,543, 17,449 | 0.9 |
+| 9103 | Finchway | 208, 656, 695 | 881, 1,435, 2,009 | 2,137, 4,621, 6,439 | 1.8 |
+| | Tor | 403, 669, 1,030 | 1,509, 2,539, 3,427 | 3,802, 10,011, 17,996 | 0.6 |
+
+The valid run has a page in 56% of Tor's time, an object in 3.04 round trips and a page in 7.68. Its first byte was 11.4 ms late at p90, against a target of 10.
+
+**Open:** a page's p90 is 4.6 s in real time and 3.0 s in virtual time, and it grows with the host's lateness. We suspect that stalls lower the estimates of lightly loaded lines, but have no trace of it.
+
+The [figures for Chromium and OpenSSH](../docs/performance.md#web-and-loss) are from the path of `cold-links` with relays of 100 to 150 Mbit/s, and a debug build. nginx and sshd ran in the namespace of a host 2 ms behind the exit.
+Each load had a new profile, followed the previous one by a few seconds on the same circuit, and was timed from its `connectStart` to its `load` event. The slowest of five idle loads over HTTP/2 took 2,710 ms, and Tor's 2,956.
+
+## Pages through a saturated exit
+
+`exit-pages` took 1.37, 1.40 and 1.58 times its idle time from the near server, or 715 to 779 ms instead of about 510, and 1.02 to 1.14 times from the distant one. We changed nothing for it.
+By calculation, the 40 downloads keep over a third of the line beside six new streams, which alone adds about 120 ms to that page.

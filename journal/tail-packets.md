@@ -31,6 +31,7 @@ The packet is the existing frame `AckRequest`, so older peers understand it, and
 where the kernel's own loss probe must allow 200 ms for a delayed one.
 
 A link is lossy for 1,000 segments after a retransmission or an out-of-order arrival. A link with much traffic passes those quickly, and bulk cancels the timer.
+The first version also sent tail packets on a congested line, which [then recovered more slowly](retry-budget.md), so a queue in the round trip now ends that state.
 A worker arms at most 400 timers a second, so a busy relay whose links all lose packets spends about 0.4% of a core on them. That figure is calculated from 20 µs for a write.
 
 ## Where a keystroke's time goes
@@ -39,7 +40,7 @@ A worker arms at most 400 timers a second, so a busy relay whose links all lose 
 |---|--:|--:|--:|---|
 | `regions-real`, 4,751 keystrokes in three runs | Its own path: 276 to 296 at the median, up to 703 | 0.2 more | 7 to 11 more | We did not trace them |
 | `lossy-links:relay-loss` | 106; 136 after a loss | 106 | 149 | The tail packet (2), its ACK and the retransmission (30), and RACK's timer for the rest |
-| `lossy-links:wifi` | 106; about 170 after a loss | 106 | 187 | The end of the burst, the next tail packet, and then the same |
+| `lossy-links:wifi` | 106; about 170 after a loss | 106 | 173 | The end of the burst, the next tail packet, and then the same |
 
 Without loss, the slowest keystrokes are those on the longest paths.
 
