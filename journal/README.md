@@ -183,3 +183,4 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [promise-check-release](promise-check-release.md): The same for the release, with shaped downlinks, suspends and real time.
 - [promise-check-link-4](promise-check-link-4.md): The same after 0.3.0, with the review of the changed tests.
 - [promise-check-upgrades](promise-check-upgrades.md): The same with upgrades, `finchway run`, UDP and restored windows.
+- [promise-check-bridges](promise-check-bridges.md): The same with bridges, early replies and fewer heartbeats.

@@ -39,7 +39,7 @@ A second reading, which added the authorities' seeds, the selection of stores an
 A circuit that the client closes itself has no reporting hop, so it counts against the guard. A service can cause that at will, with an unexpected message. It then lists a candidate beside another gateway, and a candidate that the client never takes is its guard.
 
 A failure now records whether it was at a guard or vanguard, and those are avoided only in these two positions. The cost is one futile join if a failed guard is also a gateway.
-This too was found by reading, and has a unit test, `a_gateway_is_not_avoided_for_having_failed_as_the_guard_or_the_vanguard`.
+This too was found by reading, and `a_gateway_is_not_avoided_for_having_failed_as_the_guard_or_the_vanguard` fails without the rule.
 
 ## State that a peer can make a node hold
 
@@ -77,8 +77,11 @@ In a network of four middles, both upload hops were also gateways of the same se
 | A full store | Two halves | `a_flood_evicts_no_earlier_service_and_excludes_no_later_one` |
 
 Tests were matched to defects by their names. The five that a second reviewer added were each seen to fail with their rule removed: unscoped standby tokens, no delay
-before reserve guards, a fixed first pair of stores, upload hops that ignore the gateways, and failed gateways excluded from the pool. No test shows that only one store is asked at a time,
-or that the delay before reserve guards lasts a whole hour.
+before reserve guards, a fixed first pair of stores, upload hops that ignore the gateways, and failed gateways excluded from the pool. No test shows that the delay before reserve guards lasts a whole hour.
+
+**Stores were checked on a running network**, with three authorities and ten stores, for 28 minutes. That is almost three days of a testing network, and an authority was killed eight times, with or without its disk.
+All 640 new sessions reached the service, and outside a change of day each asked one store, apart from five further requests while the host was overloaded. In the first two days, which have no revealed seeds, that was always the same store. Afterwards the first requests went to two or three.
+The stores' history files gave these counts; the repository has no such test.
 
 ## Use
 
