@@ -3,7 +3,8 @@
 **Problem.** A middle with 1 Gbit/s, 3,000 links and 25,000 circuits needed 102% of the CPU time per byte of 0.3.0, and a guard 92%. The target is 75%.
 Their excess p99 was 21 and 19 ms, against a target of 20 and a goal of 10. [busy-relay-roofline.md](busy-relay-roofline.md) has the earlier work.
 
-**Outcome.** The middle needs 86% of that time, and the guard 86%, so **the CPU target is missed**. Both are within about twice their floor.
+**Outcome.** The middle needs 77% of that time and the guard 84%, and both needed 86% in an earlier batch, so **the CPU target is missed**. They are at about twice their floor.
+The median run has an excess p99 just under 20 ms. **The middle adds 11 ms**, against a target of 8.
 
 Full-size figures are from an idle 32-core AMD EPYC guest, with four runs at a time on eight cores each. Profiles are from five Intel vCPUs of a loaded guest, which can emulate only 40% of the
 scenario: 400 Mbit/s, 1,200 links and 10,000 circuits. Neither guest has hardware counters.
@@ -12,9 +13,9 @@ scenario: 400 Mbit/s, 1,200 links and 10,000 circuits. Neither guest has hardwar
 
 | `busy-middle:symmetric` | Limit | How it is counted | Measured |
 |---|--:|---|--:|
-| Cores | 0.39 | A forwarder that only reads, encrypts three times and writes the protocol's 15,000 messages a second, plus the handshakes. On this kind of host it took 0.44 | 0.80 to 0.83 |
-| Median exchange, ms | 40.2 | The path, and 8 kB on each of two lines | 45.8 |
-| Slowest 1%, ms | about 50 | The same, and the wait for an ACK that Linux imposes on an idle socket; see [below](#where-exchanges-wait) | 68 |
+| Cores | 0.39 | A forwarder that only reads, encrypts three times and writes the protocol's 15,000 messages a second, plus the handshakes. On this kind of host it took 0.44 | 0.83 to 0.87 |
+| Median exchange, ms | 40.2 | The path, and 8 kB on each of two lines | 45.4 |
+| Slowest 1%, ms | about 50 | The same, and the wait for an ACK that Linux imposes on an idle socket; see [below](#where-exchanges-wait) | 61.7 |
 
 The worker computes for 75 to 79% of the time. It waits for its tick or the pacer in the rest, and never for a disk or a lock. Shares of the relay's CPU time, after the changes below:
 
@@ -77,6 +78,19 @@ the bytes, the writes and the reads. One run then resolves 1%.
 
 **The middle's regression was the emulation's.** Emulated peers closed every monitor connection, so the middle opened 3,000 new ones after 2, 4, 8 and 16 s. Its control thread took 64 ms/s, and takes 19 now that they answer.
 A guard opens none, and neither did 0.3.0. The authority, which probes every emulated relay, could also run on the relay's CPUs. Figures against 0.3.0 include this correction, and [heartbeats](heartbeats.md) at half their former rate.
+
+## Against 0.3.0
+
+`105fe504` and `e4d9536` ran at the same time on separate cores, with seeds 7300 to 7302. No run missed an `emulation` target.
+
+| | Idle p99 | Added p99 | Excess p99 | Line, % | Longest gap | Writes, 1,000/s | ns per byte |
+|---|---|---|---|---|---|--:|---|
+| Middle, 0.3.0 | 62, 57, 55 | 38, 32, 45 | | 83, 88, 85 | 908, 1,356, 996 | 21 | 10.0, 8.2, 9.8 |
+| Middle | 56, 54, 55 | 14, 11, 7 | 28, 19, 20 | 95, 97, 96 | 620, 563, 580 | 14 | 7.9, 7.3, 7.5 |
+| Guard, 0.3.0 | 58, 57, 57 | 27, 34, 25 | | 87, 89, 88 | 1,111, 1,099, 1,227 | 21 | 9.3, 8.5, 8.9 |
+| Guard | 62, 54, 54 | 3, 7, 8 | 23, 19, 20 | 97, 97, 97 | 608, 526, 583 | 14 | 7.6, 7.4, 7.3 |
+
+0.3.0 left more of its line unused than in earlier batches, which raises its time per byte and so flatters the ratio. The guard's first run had an idle p99 of 62 again, which we did not trace.
 
 ## Relays with few links
 

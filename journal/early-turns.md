@@ -20,7 +20,7 @@ before that turn, and heartbeats or credit in between. At an exit that was short
 | With | 6,900 | 11.4 | |
 
 We had expected a quarter fewer writes and 6% less time. The heartbeats became half as frequent in the same period, so fewer of them are left to carry a turn, and the gain is 11% of the writes and about 3% of the time.
-The run with 27.8 ms was not traced. Six more runs of the middle and the guard with early turns, and with the host's default TCP settings, added 4.1 to 6.8 ms.
+The run with 27.8 ms was not traced. Five more runs of the middle and the guard with early turns, and with the host's default TCP settings, added 4.1 to 6.8 ms. All of these had a [slow idle tail](busy-relay-time.md#where-exchanges-wait), which lowers the added p99.
 
 **Young transfers keep their advantage.** At 300 Mbit/s, 60 clients fetched objects of 400 kB beside 600 long downloads, in three pairs of runs on a busy host. The median object took 3.3, 3.4 and 3.8 s without
 early turns, and 3.4, 3.7 and 3.7 s with them. That mix saves no writes: 4,800 a second in both.

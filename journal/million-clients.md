@@ -11,9 +11,10 @@ that count as a tenth. Nearly every circuit has links of its own. The case `quie
 | Middle, 10 Mbit/s | 1,700; 420 | 216 | 46; 41 | 74 | **7.6%**; 4.7% |
 | Exit, 10 Mbit/s | 3,200; 630 | 632 | 29; 21 | 221 | **11.2%; 6.8%** |
 | That exit at 1.5 million | 3,200; 790 | 948 | 26; 19 | 304 | |
-| Guard, 400 Mbit/s | 13,000; all | 20,000 | No valid run | | **5.8%**; 3.4% |
+| Guard, 400 Mbit/s | 13,000; all | 20,000 | 21 and 25; 14 and 15 | 371 | **5.8%**; 3.4% |
 
 The slow relays ran once each in virtual time on Linux 6.12. They kept P3 and P4, and no stream was refused or failed. Runs in real time gave the same liveness traffic.
+The guard ran twice in real time on an idle host, and passed every check with 0.65 and 0.67 core; its quiet case ran once.
 
 **The liveness target is missed.** A link with circuits costs 3 packets per 0.71 s, of which its acceptor sends two. Emulated peers open all links, so the table has the worst case in the uplink. With half of the links
 opened by each side, the middle would spend 6.2% and the exit 9.0%. For 5%, the exit needs an interval of 1.3 s, and [P2 allows](heartbeats.md) no more than the present one if it covers chains of faults.
