@@ -6,7 +6,73 @@ One machine carries 160 relays, where many circuits share a link and no machine 
 Do the promises hold when nearly every link carries one circuit, and whole machines are killed, paused and cut off?
 And at 6,500 relays, which phase is farthest from its limit? We ask 640 relays first, on 20 machines.
 
-## 640 relays
+## Full size
+
+6,500 relays and 60,000 clients on 256 virtual machines of 8 cores, with the daemon of `105fe504` and seed 8102. One run.
+Thirteen real machines were killed at 51 s, thirteen paused for 10 s at 64 s, and thirteen cut off for 10 s at 80 s.
+
+```sh
+finchway testnet generate --rate-divisor 20 --bulk-clients 1 --external-failures > full.toml
+finchway testnet run 'full.toml:workloads.chat.interval=["5 s","15 s"]' --machines hosts.txt --machine-index N --output-directory run
+```
+
+That halves the default's rates, has an eighth of its transfers, and makes chat rarer, so **no measured flow crossed a saturated relay**. Even so, **the timing is invalid**: packets were 166 ms late at p99, and 1.8 s on the worst machine.
+The 640 relays below had not been valid either. We ran the full size nevertheless, to find its hard cases, and it does not show whether P3 to P5 hold on healthy machines.
+
+| Phase | Half | 90% | Last, or p99 | Limit | How the limit was counted |
+|---|--:|--:|--:|--:|---|
+| A relay is listed | 71 s | 81 s | 102 s | About 25 s | A line test of about 3 s, and one update interval of 32.5 s at half its length; estimated |
+| A machine's daemons know every relay | 109 s | 116 s | 131 s | About 60 s | And one whole update interval |
+| A download's first byte | 0.33 s | 0.62 s | p99 1.9 s, last 6.4 s | 0.27, 0.49, 0.71 s | The probes' idle round trip |
+| An exchange under load, over its flow's idle median | 5.7 ms | 55 ms | p99 387 ms, last 19 s | 0 | No relay on its path was saturated |
+| The same on the idle network | 0 | 16 ms | p99 199 ms | 0 | |
+| A stream that keeps its far end and a guard stalls at a fault | 0.39 s | 1.7 s | p99 5.7 s; the last never finished | 0.27, 0.49, 0.71 s | One more round trip |
+| Teardown after a middle is cut off | 2.9 s | 3.2 s | p99 3.4 s, last **35 s** | 3 s | The link timeout |
+
+| Share of the machines' CPU time | User | Kernel, mostly packets | Disk | Waiting for the host | Idle |
+|---|--:|--:|--:|--:|--:|
+| Start, fastest 90% of the machines | 5% | 12% | 0 | 15% | 67% |
+| Start, the others | 6% | 14% | 0 | 23% | 58% |
+| Load | 11% | 24% | 0 | 20% | 44% |
+
+The files were in memory. The machines were mostly idle during the start, because daemons wait for line tests, reachability tests and lists; we did not measure how that wait divides.
+
+**Why the last were last.**
+
+- *Slower machines.* The tenth of the machines with the latest packets lay on 17% of the exchanges, and on 51% of the slowest 1%. The hosts withheld 17% of the median machine's time, 39% at p90 and 62% of the worst one's.
+  The other half of those exchanges crossed none of that tenth, but the median machine's packets were 65 ms late at p99 even before the load. The measure omits the servers' machines.
+- *A daemon that amplifies lateness.* The four slowest exchanges, of 5 to 19 s, crossed one exit of 31 Mbit/s while the streams opened. The relay with the most slow exchanges had a line of 47 Mbit/s,
+  an estimate of 7, and 2,486 waits of half a second or more. Late packets look like a queue, and we have no rule that tells them apart.
+- *An earlier fault.* See [the teardown after a pause](bugs/n-teardown-after-paused-machine.md).
+- *Silence.* A killed machine sends no reset, so the streams of its exits end only after 65 s.
+
+P1 held for 44 million cells. All 119,199 resumes were exact, every stream that could resume did, and no daemon exited.
+But 11,471 circuits were torn down without a fault, refusals took 1.5 s at p99, and the longest gap of a download was 18 s. Downloads carried 563 Mbit/s.
+
+**What stands in the way.** The relays took 280 cores for 6.0 Gbit/s on their uplinks, of which bulk payload explains 2.0, and the machines exchanged 3.5 million packets a second.
+At the most cores that we could get, the cost of idle links and the hosts' contention leave no margin for valid timing. Fewer packets on idle links would help both a real network and this test.
+
+## 640 relays, after fewer heartbeats
+
+The same options at a tenth of the size, on 26 machines, with seed 8101 and one real machine for each failure. One run.
+
+| | Light run below | Now |
+|---|--:|--:|
+| Relays on each machine | 32 | 25 |
+| Waiting for the host | 22% | 21% |
+| Packets a second between machines | 505,000 | 283,000 |
+| Packets late, p99; over 10 ms is invalid | 36 ms | 14 ms |
+| Excess of an exchange under load: half, 90%, p99 | 3.5, 41, 213 ms | 1.5, 24, 88 ms |
+| Its added p99 | 113 ms | 17 ms |
+| Slowest exchange | 11.3 s | 0.31 s |
+| Stall with an intact standby, p99 | 5.3 s | 1.05 s |
+| Refusal p99 | 690 ms | 130 ms |
+| Longest gap of a download | 3.5 s | 1.6 s |
+| Slowest teardown | 3.3 s | **13.2 s** |
+
+The machines, the kind of failure and many rules differ, so the table does not say what each gained. The three gaps over 1 s belong to one client process, 5 to 7 s after its machine's cut had healed.
+
+## 640 relays, before
 
 `generate --relays 640 --clients 6000 --rate-divisor 20 --machine-failures 5` on 20 virtual machines of 8 cores, with the daemon of `3a9a0cc3`. One run each.
 *Light* has `--bulk-clients 1` and a chat exchange every 5 to 15 s; the other has `--bulk-clients 3`. One machine's daemons are killed, one's are paused, and one is cut off.
