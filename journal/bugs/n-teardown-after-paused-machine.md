@@ -10,4 +10,5 @@ A paused machine delays packets instead of dropping them, which gives TCP a samp
 We did not record the socket's round trip, nor confirm that the guard was on the paused machine.
 
 **Open, without an attempt.** The allowance should end once a write has been acknowledged promptly. Links between relays already time their acknowledgements, but clients' links do not, and those need the allowance most.
+A circuit's probes have the same allowance, from their own mean round trip, so they need the same repair.
 A test needs a fault that holds a host's packets and releases them later, which the harness lacks.
