@@ -45,6 +45,11 @@ In that one, nine streams ended without a result on one side. They were not trac
 **The service's gaps are not explained.** Short transfers of one session delay each other for seconds, while chats in other sessions stay fast.
 In virtual time, with ten relays killed in turn, the slowest fetch of up to 150 kB took 9.4 s, against 6.9 s at `3a9a0cc3`, and the medians were 0.95 and 1.24 s. That is one seed each.
 
+## Regression cases
+
+An independent set of 50 cases from earlier releases passes at `105fe504`, including three with a mock peer that had not run since link version 4.
+Those with endpoints were adapted to private names. One expected a client with 1 MiB to admit 40 streams and then evict some. The client now refuses after 27 and evicts none, so its adapted form checks no reset.
+
 ## Servers that close early
 
 | Case | Without the privilege | With it | Plain TCP |
