@@ -135,6 +135,16 @@ With 8,000 streams, the exit restored them 0.87 s after the command. Its 31 node
 Of 6,001 exchanges on shared circuits, the p99 was 9.6 s, and 11 had not finished at the end.
 A second run was overloaded before the upgrade, with packets 0.4 s late. It restored its streams after 1.2 s, and chat took up to 6.2 s. Neither is a result: `busy-exit-upgrade` needs about 20 idle cores.
 
+Three later runs of `7f3d9d51` had an idle 32-core guest. They used only 6 cores on average, but packets were still 66 to 108 ms late at p99, so the emulation has a bottleneck other than the number of cores.
+
+| Seed | Longest gap of a download | Slowest chat exchange | Slowest exchange on a shared circuit |
+|---|--:|--:|--:|
+| 24642 | 3.6 s | 4.7 s | 10.3 s |
+| 20426 | 2.2 s | 1.5 s | 6.3 s |
+| 16825 | 4.0 s | 1.1 s | 5.3 s |
+
+No stream or exchange failed. The last column misses the 5 s; we have not traced it.
+
 The first run also showed that Linux rejects a withdrawn window which ends before an out-of-order segment. The exit took that error for the loss of its privilege, for up to a second each time. It now concerns only its socket.
 
 ## Which rules matter

@@ -103,7 +103,7 @@ The idle p99 includes each flow's first exchange, which added p99 may omit.
 ## A second batch against 0.3.0
 
 The data path changed after `285fd2f`, so release builds of `e4d9536` and `fe0f63ac` ran `symmetric-50` alternately on the same kind of guest, with new seeds and no warm-up run.
-The manual has these figures. They precede `d3cc9121`, `b607c5ec` and `7d939cbd`, which change the downlink's controller and unprivileged exits.
+These figures precede `d3cc9121`, `b607c5ec` and `7d939cbd`, which change the downlink's controller and unprivileged exits.
 
 Each run had cores 0 to 15. **The conditions were not equal**: beside `fe0f63ac`, [`symmetric-50:call`](datagrams.md#measurements) ran on cores 16 to 31, and 0.3.0 has no such case.
 A run of [160 relays](many-machines.md#one-large-machine) followed each turn of `fe0f63ac`.
@@ -123,3 +123,19 @@ These are all the runs, in their order, with 994 to 1,007 loaded exchanges each.
 - **The excess shows no gain.** Its median is 6.6 against 5.6 ms, where the first batch had 5.4 against 7.8. Both differences are inside the range of 0.3.0.
 - **CPU time per byte is higher with every seed**, by 14, 2 and 19%. The ranges overlap, and the concurrent run may explain a part, but the first batch's medians differed in the same direction. We took no profile.
 - The second turn was the worst for both builds and for the calls, and its packets were the latest. We suspect the host, but did not separate it from the seed.
+
+## A third batch against 0.3.0
+
+Release builds of `e4d9536` and `3e321bdc` ran alternately, each alone on the same kind of guest. The manual has these figures. All runs passed every check.
+CPU time is the sum of the three relays' cores, which the report rounds to 0.01, over the goodput.
+
+| Seed | Build | Idle median | Idle p99 | Loaded median | Loaded p99 | Excess p99 | Mbit/s | CPU, ns per byte |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 95401 | `e4d9536` | 76.5 | 116.9 | 79.0 | 82.0 | 5.5 | 40.9 | 84 |
+| 95401 | `3e321bdc` | 76.6 | 78.6 | 79.1 | 83.9 | 7.4 | 40.6 | 93 |
+| 95402 | `e4d9536` | 76.6 | 117.1 | 79.1 | 83.2 | 6.6 | 41.0 | 92 |
+| 95402 | `3e321bdc` | 76.6 | 77.4 | 79.2 | 82.5 | 5.9 | 41.0 | 92 |
+| 95403 | `e4d9536` | 76.6 | 117.0 | 78.9 | 82.1 | 5.4 | 40.9 | 84 |
+| 95403 | `3e321bdc` | 77.0 | 78.3 | 79.5 | 84.8 | 7.7 | 41.1 | 99 |
+
+With equal conditions the CPU time is still 10% higher, so the concurrent run of the second batch did not explain it. The excess is within its target of 8 ms, but its median is 1.9 ms above 0.3.0's. Neither has been traced.

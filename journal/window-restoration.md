@@ -197,3 +197,8 @@ We have seen none of these.
 - `SO_RCVBUF` and each read lock the buffer for microseconds. An overflow just then lowers the threshold, as do the kernel's memory pressure and a network card whose segments take over twice their size.
   The next turn sees that and opens 43 kB, so that arrivals raise it again. Only a download that ends before that turn is exposed.
 - A connection that was opened while the privilege was available starts with the lower threshold, and recovers in the same way.
+
+## Waking streams on the final build
+
+With the privilege, on Linux 6.12 and seeds 301 to 305, `cold-wake`, `surge` and `exit-downlink` kept P3 and P4 in every run. `used-wake` kept P4, and added 61 to 117 ms.
+`wake-all:symmetric-10` missed P4 in two runs and P5 in another.
