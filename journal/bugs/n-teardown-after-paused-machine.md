@@ -5,10 +5,21 @@ No byte was lost. The simulated machine faults had never shown it: they stop the
 
 **Trace**, at 640 relays. A client requested a circuit on a link 1 s after the pause had ended, and the link worked for 6 s. Its machine was then cut off. Its other link timed out after 2.7 s, and this one after 13.2 s.
 
-**Cause, inferred.** A link waits 16 s longer for each second by which TCP's smoothed round trip exceeds 1.1 s, so that it survives a line with seconds of queue. 13.2 s corresponds to a round trip of 1.7 s, and 35 s to 3.1 s.
+**Cause.** A link waits 16 s longer for each second by which TCP's smoothed round trip exceeds 1.1 s, so that it survives a line with seconds of queue. 13.2 s corresponds to a round trip of 1.7 s, and 35 s to 3.1 s.
 A paused machine delays packets instead of dropping them, which gives TCP a sample of several seconds. Each later sample removes an eighth of that, and an idle link has fewer than two a second.
-We did not record the socket's round trip, nor confirm that the guard was on the paused machine.
+A connection whose handshake meets the pause is worst, because its first sample is taken whole.
 
-**Open, without an attempt.** The allowance should end once a write has been acknowledged promptly. Links between relays already time their acknowledgements, but clients' links do not, and those need the allowance most.
-A circuit's probes have the same allowance, from their own mean round trip, so they need the same repair.
-A test needs a fault that holds a host's packets and releases them later, which the harness lacks.
+**Reproduction.** We had thought that the harness needed a new fault. It did not: the delay line keeps a node's packets in order, so a delay of 10 s for one second holds all of them.
+`fault-after-held-packets` does that to a paused guard, and cuts it off 5 s after the release.
+
+| Seeds 1 to 5, Linux 6.12 | Slowest teardown |
+|---|---|
+| Allowance from TCP's smoothed round trip | 12.3 to 16.1 s |
+| From the least of that and the delays of the last two confirmed writes | 2.5 to 2.7 s |
+
+**Fix.** The allowance is for a standing queue, which delays every write. Links between relays already noted when TCP had acknowledged a write; now clients' links do too, at the cost of one `ioctl` about every 0.4 s.
+One prompt confirmation ends the allowance, and one late one does not start it. A new link has no confirmations, so its handshake's round trip counts until the first.
+
+**Not chosen.** Reading the time of the last ACK at the deadline costs no periodic call, but needs a history of writes, and a peer whose output alone is cut keeps that time recent.
+
+**Probes needed no repair**, contrary to our first guess: their mean ignores a late sample unless three stalls in a row confirm it.

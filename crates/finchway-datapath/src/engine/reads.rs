@@ -200,7 +200,7 @@ impl Engine {
                     circuit_id,
                     request,
                 } => {
-                    self.links[key].is_client_link |= request.position == 0;
+                    self.links[key].record_request_position(request.position);
                     request_count += 1;
                     self.circuit_request_count += 1;
                     let is_excess = request_count > GUARANTEED_REQUESTS_PER_READ
