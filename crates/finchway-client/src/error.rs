@@ -94,6 +94,11 @@ pub enum StreamError {
     ServicesUnsupported,
     #[error("the authorities have not yet determined today's stores for hidden services")]
     NoStores,
+    #[error(
+        "the relays that store the hidden service's descriptor have just restarted, and do not \
+         know yet whether it is published"
+    )]
+    StoresCatchingUp,
     #[error("the directory lists too few allowed middles for the route of a hidden service")]
     NoServicePath,
     #[error("host not found")]

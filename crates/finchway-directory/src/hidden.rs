@@ -13,6 +13,7 @@ mod key_name;
 mod name;
 pub(crate) mod seeds;
 mod service_key;
+mod store_answer;
 
 pub use self::{
     client_keys::{
@@ -27,4 +28,5 @@ pub use self::{
     key_name::{KeyName, KeyNameError},
     name::{BlindedKey, NameError, ServiceName},
     service_key::ServiceKey,
+    store_answer::StoreAnswer,
 };

@@ -62,6 +62,7 @@ pub use crate::{
     store::{DirectoryStatus, load_current_settings, load_shared_authorities},
     subscriber::{DownloadSources, Subscriber},
     successor::{AuthoritySignature, Successor},
+    time::Timing,
     uplink::{DEFAULT_CAPACITY, Uplink},
     view::NetworkView,
 };

@@ -48,6 +48,8 @@ pub struct Timing {
     pub min_retry_delay: Duration,
     /// The length of a [`Day`](crate::hidden::Day).
     pub day_seconds: u64,
+    /// A hidden service checks each of its stores at least once in this interval.
+    pub store_check_interval: Duration,
     update_interval_per_relay: Duration,
 }
 
@@ -56,12 +58,14 @@ impl Timing {
         epoch: Duration::from_secs(30),
         min_retry_delay: Duration::from_secs(2),
         day_seconds: DAY_SECONDS,
+        store_check_interval: Duration::from_mins(10),
         update_interval_per_relay: Duration::from_millis(200),
     };
     pub const TESTING: Self = Self {
         epoch: Duration::from_secs(1),
         min_retry_delay: Duration::from_millis(250),
         day_seconds: 600,
+        store_check_interval: Duration::from_secs(10),
         update_interval_per_relay: Duration::from_millis(5),
     };
 
@@ -83,6 +87,12 @@ impl Timing {
     /// Returns the age in seconds that a list from an honest cache and a live authority stays under.
     pub fn get_max_fresh_age(&self, relay_count: usize) -> u64 {
         (self.get_update_interval(relay_count) * 2 + self.epoch * 4).as_secs()
+    }
+
+    /// Returns the time after a store's start by which every running service has checked it, and has
+    /// uploaded what it lacked. The margin over `store_check_interval` covers the service's retries.
+    pub fn get_store_catch_up_period(&self) -> Duration {
+        self.store_check_interval * 3 / 2
     }
 
     pub fn get_epoch_start(&self, now: UnixTime) -> UnixTime {

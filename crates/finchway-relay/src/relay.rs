@@ -21,7 +21,7 @@ mod uplink;
 
 use std::{io, os::fd::RawFd, sync::Arc};
 
-use finchway_directory::{LineRates, Publisher, PublisherStatus, Roles};
+use finchway_directory::{LineRates, Publisher, PublisherStatus, Roles, Timing};
 use finchway_protocol::reason::RefusalReason;
 use finchway_storage::DataDirectory;
 use finchway_transport::{
@@ -146,7 +146,10 @@ impl Relay {
             ),
             endpoint_history: Default::default(),
             gateway: Default::default(),
-            descriptor_store: DescriptorStore::new(data_directory.clone()),
+            descriptor_store: DescriptorStore::new(
+                data_directory.clone(),
+                Timing::select(testing_network).get_store_catch_up_period(),
+            ),
             stop_history: Default::default(),
             stream_destinations: Default::default(),
             links: LinkTable::default(),

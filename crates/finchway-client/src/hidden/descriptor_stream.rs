@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use finchway_directory::hidden::{
-    BlindedKey, DESCRIPTOR_SIZE, FETCH_PORT, ServiceDescriptor, UPLOAD_PORT,
+    BlindedKey, FETCH_PORT, ServiceDescriptor, StoreAnswer, UPLOAD_PORT,
 };
 use finchway_protocol::{
     handshake::ServiceInitiator,
@@ -25,15 +25,15 @@ use crate::route::Relay;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl HiddenNode {
-    /// Extends `circuit` from `third_hop` to `store`, and sends `upload` if there is one. Returns the
-    /// descriptor that the store then holds, if that is valid.
+    /// Extends `circuit` from `third_hop` to `store`, and sends `upload` if there is one. Returns what
+    /// the store then holds.
     pub(super) async fn exchange_descriptor(
         &self,
         circuit: Circuit,
         [third_hop, store]: [&Relay; 2],
         key: &BlindedKey,
         upload: Option<&ServiceDescriptor>,
-    ) -> Result<Option<ServiceDescriptor>, HopFailure> {
+    ) -> Result<StoreAnswer, HopFailure> {
         let mut circuit = scopeguard::guard(circuit, |circuit| circuit.close());
         let extensions = self.shared.data_path.get_extensions();
         let handshake =
@@ -42,7 +42,7 @@ impl HiddenNode {
         let answer = timeout(ANSWER_TIMEOUT, self.read_answer(&circuit, key, upload)).await;
         let answer = answer.ok().flatten();
         let answer = answer.ok_or(HopFailure::at(LAST_POSITION.into()))?;
-        Ok(ServiceDescriptor::verify(&answer, key).ok())
+        Ok(StoreAnswer::decode(&answer, key))
     }
 
     async fn read_answer(
@@ -67,7 +67,7 @@ impl HiddenNode {
                 StreamEvent::OpenFailed(_) | StreamEvent::Detached { .. } | StreamEvent::Closed(_)
             ) {}
         };
-        let (mut reader, mut answer) = (io.take(DESCRIPTOR_SIZE as u64), Vec::new());
+        let (mut reader, mut answer) = (io.take(StoreAnswer::MAX_SIZE as u64), Vec::new());
         tokio::select! {
             biased;
             result = reader.read_to_end(&mut answer) => result.ok().map(|_| answer),

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use finchway_directory::hidden::{DescriptorContents, ServiceName};
+use finchway_directory::hidden::ServiceName;
 use finchway_protocol::{
     frame::CircuitPurpose,
     handshake::{OnionKey, OnionPublicKey},
@@ -31,6 +31,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use self::{
+    fetch::FetchedDescriptor,
     instance::Instance,
     join::{CircuitUpdate, JoinTask},
     lane::{Lane, LaneCircuit},
@@ -58,6 +59,8 @@ const FAILURE_MEMORY: Duration = Duration::from_secs(5);
 /// The delays between fetches while no gateway leads to the service.
 const MIN_FETCH_DELAY: Duration = Duration::from_millis(250);
 const MAX_FETCH_DELAY: Duration = Duration::from_secs(15);
+/// While the stores catch up, the service's upload can arrive at any moment within [`OPEN_TIMEOUT`].
+const MAX_CATCH_UP_FETCH_DELAY: Duration = Duration::from_secs(4);
 /// A request fails early once this many fetches have found nothing new. One store may be outdated.
 const MIN_FUTILE_FETCH_COUNT: u32 = 2;
 /// Leaves room on a circuit for the streams of another lane that has lost its own.
@@ -69,7 +72,7 @@ type CircuitId = u64;
 type Task = AbortOnDropHandle<Option<()>>;
 
 enum Update {
-    Fetched(Result<DescriptorContents, StreamError>),
+    Fetched(Result<FetchedDescriptor, StreamError>),
     Circuit(LaneId, CircuitId, CircuitUpdate),
 }
 
@@ -86,7 +89,7 @@ struct SessionStream {
     has_opened: bool,
     /// `None` while the service has confirmed the stream's attachment.
     waiting_since: Option<Instant>,
-    /// The fetches since the request that have found no new gateway.
+    /// The fetches since the request that have found no new gateway, without the provisional ones.
     futile_fetch_count: u32,
 }
 
@@ -293,19 +296,26 @@ impl Session {
         }
     }
 
-    fn handle_fetch_result(&mut self, result: Result<DescriptorContents, StreamError>) {
+    fn handle_fetch_result(&mut self, result: Result<FetchedDescriptor, StreamError>) {
         self.fetch_task = None;
         self.fetch_count += 1;
-        let delay = compute_retry_delay(self.fetch_count, MIN_FETCH_DELAY, MAX_FETCH_DELAY);
+        let max_delay = match result {
+            Err(StreamError::StoresCatchingUp) => MAX_CATCH_UP_FETCH_DELAY,
+            _ => MAX_FETCH_DELAY,
+        };
+        let delay = compute_retry_delay(self.fetch_count, MIN_FETCH_DELAY, max_delay);
         self.next_fetch_time = Instant::now() + delay;
         match result {
-            Ok(contents) => {
+            Ok(FetchedDescriptor {
+                contents,
+                is_provisional,
+            }) => {
                 self.current_instance = Some(contents.instance_key);
                 let instance = self.instances.entry(contents.instance_key).or_default();
                 let is_futile = !instance.set_entries(contents.entries);
                 for stream in self.streams.values_mut() {
-                    stream.futile_fetch_count =
-                        u32::from(is_futile) * (stream.futile_fetch_count + 1);
+                    stream.futile_fetch_count = u32::from(is_futile)
+                        * (stream.futile_fetch_count + u32::from(!is_provisional));
                 }
             }
             Err(error @ (StreamError::ServiceNotFound | StreamError::ServiceNotAuthorized)) => {

@@ -33,6 +33,10 @@ impl NetworkView {
         Duration::from_secs(self.get_day_seconds())
     }
 
+    pub fn get_store_check_interval(&self) -> Duration {
+        Timing::select(self.testing_network).store_check_interval
+    }
+
     fn get_day_seconds(&self) -> u64 {
         Timing::select(self.testing_network).day_seconds
     }

@@ -14,7 +14,7 @@ use std::{
 };
 
 use finchway_directory::hidden::{
-    BlindedKey, DESCRIPTOR_SIZE, FETCH_PORT, ServiceDescriptor, UPLOAD_PORT,
+    BlindedKey, DESCRIPTOR_SIZE, FETCH_PORT, ServiceDescriptor, StoreAnswer, UPLOAD_PORT,
 };
 use finchway_protocol::{message::TargetKind, reason::ResetReason};
 use finchway_storage::DataDirectory;
@@ -44,13 +44,15 @@ const MAX_STORE_STREAMS: usize = 4;
 /// Bounds the writes to the disk, in bytes per second. A crash loses the uploads since the last one.
 const MAX_SAVE_RATE: f64 = 10_000.0;
 
-/// A service uploads only every hour or so, and cannot tell that a store has restarted. So the
-/// descriptors are saved.
+/// A service takes minutes to notice that a store has lost its descriptor, so the descriptors are saved.
 pub struct DescriptorStore {
     /// Verifying a full file takes seconds, for which only the store's requests wait.
     tables: OnceCell<Mutex<Tables>>,
     data_directory: Arc<DataDirectory>,
     uploads: Notify,
+    /// A relay cannot tell whether its disk is current, so it catches up after every start. Until this
+    /// time, its answers are provisional for the keys that have had no upload.
+    catch_up_deadline: Instant,
 }
 
 struct Tables {
@@ -62,6 +64,8 @@ struct Tables {
 struct StoredDescriptor {
     descriptor: ServiceDescriptor,
     expires_at: Instant,
+    /// It was read from the file, and has not been uploaded again.
+    is_restored: bool,
 }
 
 impl StoredDescriptor {
@@ -86,6 +90,11 @@ impl Tables {
         (!stored.is_expired(now)).then(|| stored.descriptor.clone())
     }
 
+    fn has_upload_since_start(&self, key: &BlindedKey) -> bool {
+        let stored = (self.reserved.peek(key)).or_else(|| self.overflow.peek(key));
+        stored.is_some_and(|stored| !stored.is_restored)
+    }
+
     /// Ignores `descriptor` unless its revision is higher than the held one's, or it is the held one.
     fn insert_descriptor(&mut self, key: BlindedKey, descriptor: ServiceDescriptor, now: Instant) {
         let is_outdated = self.find_descriptor(&key, now).is_some_and(|held| {
@@ -106,6 +115,7 @@ impl Tables {
             StoredDescriptor {
                 descriptor,
                 expires_at,
+                is_restored: false,
             },
         );
     }
@@ -123,11 +133,12 @@ impl Tables {
 }
 
 impl DescriptorStore {
-    pub fn new(data_directory: Arc<DataDirectory>) -> Self {
+    pub fn new(data_directory: Arc<DataDirectory>, catch_up_period: Duration) -> Self {
         Self {
             tables: OnceCell::new(),
             data_directory,
             uploads: Notify::new(),
+            catch_up_deadline: Instant::now() + catch_up_period,
         }
     }
 
@@ -163,10 +174,15 @@ impl DescriptorStore {
                 .insert_descriptor(key, descriptor, Instant::now());
             self.uploads.notify_one();
         }
-        let held = tables.lock().find_descriptor(&key, Instant::now());
-        if let Some(descriptor) = held {
-            stream.write_all(descriptor.as_bytes()).await?;
-        }
+        let answer = {
+            let (mut tables, now) = (tables.lock(), Instant::now());
+            StoreAnswer {
+                descriptor: tables.find_descriptor(&key, now),
+                is_provisional: now < self.catch_up_deadline
+                    && !tables.has_upload_since_start(&key),
+            }
+        };
+        stream.write_all(&answer.encode()).await?;
         stream.shutdown().await
     }
 }
@@ -244,7 +260,15 @@ mod tests {
     }
 
     fn open_store(directory: &tempfile::TempDir) -> DescriptorStore {
-        DescriptorStore::new(Arc::new(DataDirectory::open(directory.path()).unwrap()))
+        open_store_with(directory, Duration::ZERO)
+    }
+
+    fn open_store_with(
+        directory: &tempfile::TempDir,
+        catch_up_period: Duration,
+    ) -> DescriptorStore {
+        let data_directory = DataDirectory::open(directory.path()).unwrap();
+        DescriptorStore::new(Arc::new(data_directory), catch_up_period)
     }
 
     async fn exchange_bytes(store: &DescriptorStore, key: BlindedKey, upload: &[u8]) -> Vec<u8> {
@@ -300,6 +324,7 @@ mod tests {
                 StoredDescriptor {
                     descriptor,
                     expires_at,
+                    is_restored: false,
                 },
             );
         }
@@ -337,6 +362,37 @@ mod tests {
                 .await
                 .is_empty()
         );
+    }
+
+    #[tokio::test]
+    async fn answers_are_provisional_after_a_start_until_an_accepted_upload() {
+        let (directory, key) = (tempfile::tempdir().unwrap(), ServiceKey::generate());
+        let blinded_key = key.get_name().blind(Day(1));
+        let [first, second] = [1, 2].map(|revision| create_descriptor(&key, revision));
+        // Each run lists its uploads, and the expected descriptor and `is_provisional` after each.
+        let runs = [
+            vec![
+                (&[][..], None, true),
+                (second.as_bytes(), Some(&second), false),
+            ],
+            vec![
+                (&[][..], Some(&second), true),
+                (first.as_bytes(), Some(&second), true),
+                (second.as_bytes(), Some(&second), false),
+            ],
+        ];
+        for exchanges in runs {
+            let store = open_store_with(&directory, Duration::from_hours(1));
+            for (upload, descriptor, is_provisional) in exchanges {
+                let bytes = exchange_bytes(&store, blinded_key, upload).await;
+                let expected = StoreAnswer {
+                    descriptor: descriptor.cloned(),
+                    is_provisional,
+                };
+                assert_eq!(StoreAnswer::decode(&bytes, &blinded_key), expected);
+            }
+            store.save_descriptors();
+        }
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod anonymity;
 mod limits;
+mod lost_disks;
 
 use std::{
     io::{Read, Write},

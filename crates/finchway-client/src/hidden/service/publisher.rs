@@ -1,4 +1,7 @@
 //! Keeps a service's descriptor at its stores.
+//!
+//! A store can lose it with its disk, in a crash, or by eviction. So a confirmation expires, and the
+//! service then *checks* the store with a fetch. `journal/bugs/n-stores-lose-their-disks.md` has the alternatives.
 
 use std::{
     collections::HashMap,
@@ -8,7 +11,7 @@ use std::{
 
 use finchway_directory::{
     NetworkView,
-    hidden::{Day, DescriptorContents, ServiceDescriptor},
+    hidden::{Day, DescriptorContents, ServiceDescriptor, StoreAnswer},
 };
 use finchway_protocol::{
     frame::CircuitPurpose, handshake::OnionPublicKey, identity::Identity, service::GatewayEntry,
@@ -34,11 +37,13 @@ const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 const REFRESH_INTERVAL: std::ops::Range<Duration> =
     Duration::from_mins(60)..Duration::from_mins(90);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// The longest retry delay, as a fraction of the check interval. That is 60 s in a public network.
+const MAX_RETRY_FRACTION: f64 = 0.1;
 /// After a restart, the stores may hold this many different revisions of the previous run. Further
 /// conflicts come from another host, with which a race of revisions would never end.
 const MAX_EXPECTED_CONFLICTS: u32 = 3;
-const CONFLICT_DELAY: Duration = Duration::from_mins(5);
+/// The delay of the next revision after those, as a fraction of the check interval.
+const CONFLICT_DELAY_FRACTION: f64 = 0.5;
 
 pub struct UploadRoute {
     pub group: usize,
@@ -78,14 +83,24 @@ enum StoreState {
         failure_count: u32,
         retry_time: Instant,
     },
-    Confirmed,
+    Confirmed {
+        check_time: Instant,
+    },
+    Checking,
 }
 
-struct UploadResult {
+impl StoreState {
+    fn is_confirmed(&self) -> bool {
+        matches!(self, Self::Confirmed { .. } | Self::Checking)
+    }
+}
+
+struct ExchangeResult {
     day: Day,
     store: Identity,
     descriptor: Arc<ServiceDescriptor>,
-    answer: Result<Option<ServiceDescriptor>, HopFailure>,
+    is_check: bool,
+    answer: Result<StoreAnswer, HopFailure>,
 }
 
 pub struct Publisher {
@@ -94,7 +109,9 @@ pub struct Publisher {
     entries: Vec<GatewayEntry>,
     authorized_clients: Option<Vec<OnionPublicKey>>,
     editions: HashMap<Day, Edition>,
-    uploads: FuturesUnordered<BoxFuture<'static, UploadResult>>,
+    exchanges: FuturesUnordered<BoxFuture<'static, ExchangeResult>>,
+    /// That of the latest view, without which there is no exchange.
+    check_interval: Duration,
     latest_failure: Option<String>,
 }
 
@@ -106,7 +123,8 @@ impl Publisher {
             entries: Vec::new(),
             authorized_clients: None,
             editions: HashMap::new(),
-            uploads: FuturesUnordered::new(),
+            exchanges: FuturesUnordered::new(),
+            check_interval: Duration::ZERO,
             latest_failure: None,
         }
     }
@@ -132,7 +150,7 @@ impl Publisher {
                 self.report_publication(view.get_day());
             }
             tokio::select! {
-                Some(result) = self.uploads.next() => self.handle_result(result),
+                Some(result) = self.exchanges.next() => self.handle_result(result),
                 _ = gateways.changed() => {}
                 () = sleep(UPDATE_INTERVAL) => {}
             }
@@ -146,6 +164,7 @@ impl Publisher {
         let day_seconds = view.get_day_length().as_secs();
         let elapsed_seconds = view.get_time() % day_seconds;
         let max_delay = Duration::from_secs(elapsed_seconds.min(day_seconds - elapsed_seconds) / 2);
+        self.check_interval = view.get_store_check_interval();
         self.editions.retain(|day, _| days.contains(day));
         for day in days {
             let edition = self.editions.entry(day).or_insert_with(|| Edition {
@@ -195,50 +214,60 @@ impl Publisher {
             edition.stores.retain(|store, _| stores.contains(store));
             let stores = stores.iter().filter(|store| !self.node.is_excluded(store));
             for store in stores.filter_map(|store| view.get_relay(store)) {
-                let failure_count = match edition.stores.get(&store.identity) {
-                    None => 0,
+                let state = match edition.stores.get(&store.identity) {
+                    None => StoreState::Uploading { failure_count: 0 },
                     Some(&StoreState::Failed {
                         failure_count,
                         retry_time,
-                    }) if retry_time <= now => failure_count,
+                    }) if retry_time <= now => StoreState::Uploading { failure_count },
+                    Some(&StoreState::Confirmed { check_time }) if check_time <= now => {
+                        StoreState::Checking
+                    }
                     Some(_) => continue,
                 };
-                edition
-                    .stores
-                    .insert(store.identity, StoreState::Uploading { failure_count });
-                let upload = upload_descriptor(
+                edition.stores.insert(store.identity, state);
+                let exchange = exchange_with_store(
                     self.node.clone(),
                     self.state.clone(),
                     day,
                     store.clone(),
                     descriptor.clone(),
+                    state == StoreState::Checking,
                 );
-                self.uploads.push(upload.boxed());
+                self.exchanges.push(exchange.boxed());
             }
         }
     }
 
-    fn handle_result(&mut self, result: UploadResult) {
+    fn handle_result(&mut self, result: ExchangeResult) {
         let Some(edition) = self.editions.get_mut(&result.day).filter(|edition| {
             (edition.descriptor.as_ref())
                 .is_some_and(|descriptor| Arc::ptr_eq(descriptor, &result.descriptor))
         }) else {
             return;
         };
-        let Some(state @ &mut StoreState::Uploading { .. }) = edition.stores.get_mut(&result.store)
-        else {
+        let Some(state) = edition.stores.get_mut(&result.store) else {
             return;
         };
-        let now = Instant::now();
-        self.latest_failure = Some(match result.answer {
-            Ok(Some(held)) if held.as_bytes() == result.descriptor.as_bytes() => {
-                return *state = StoreState::Confirmed;
+        let failure_count = match (*state, result.is_check) {
+            (StoreState::Uploading { failure_count }, false) => failure_count + 1,
+            (StoreState::Checking, true) => 1,
+            _ => return,
+        };
+        let (now, check_interval) = (Instant::now(), self.check_interval);
+        self.latest_failure = Some(match result.answer.map(|answer| answer.descriptor) {
+            Ok(Some(held)) if held == *result.descriptor => {
+                // The first checks spread over the whole interval, so a loss at all stores is found early.
+                let min_fraction = if result.is_check { 0.8 } else { 0.0 };
+                let fraction = create_rng().random_range(min_fraction..1.0);
+                let check_time = now + check_interval.mul_f64(fraction);
+                return *state = StoreState::Confirmed { check_time };
             }
             Ok(Some(held)) if held.get_revision() >= result.descriptor.get_revision() => {
                 // Several stores report the same conflict, but only the first one advances `seal_time`.
                 let delay = match edition.conflict_count < MAX_EXPECTED_CONFLICTS {
                     true => Duration::ZERO,
-                    false => CONFLICT_DELAY,
+                    false => check_interval.mul_f64(CONFLICT_DELAY_FRACTION),
                 };
                 if now + delay < edition.seal_time {
                     edition.seal_time = now + delay;
@@ -247,22 +276,22 @@ impl Publisher {
                 edition.revision = edition.revision.max(held.get_revision());
                 "a store holds another descriptor of this name".to_owned()
             }
+            // Stores can lose their disks together, so every confirmation is withdrawn.
+            Ok(_) if result.is_check => {
+                return edition.stores.retain(|_, state| !state.is_confirmed());
+            }
             Ok(_) => "a store has rejected it".to_owned(),
             Err(failure) => failure.describe(["a guard", "a vanguard", "an upload hop", "a store"]),
         });
-        if let StoreState::Uploading { failure_count } = *state {
-            let failure_count = failure_count + 1;
-            let retry_time =
-                now + compute_retry_delay(failure_count, MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-            *state = StoreState::Failed {
-                failure_count,
-                retry_time,
-            };
-        }
+        let max_delay = check_interval.mul_f64(MAX_RETRY_FRACTION);
+        *state = StoreState::Failed {
+            failure_count,
+            retry_time: now + compute_retry_delay(failure_count, MIN_RETRY_DELAY, max_delay),
+        };
     }
 
-    /// A client asks every store before it gives up, so one suffices. The first report waits for most
-    /// of them, since each miss costs the client a round trip.
+    /// A client asks every store before it gives up, so one suffices while the client can reach it.
+    /// The first report waits for most of them, since each miss costs the client a round trip.
     fn report_publication(&self, today: Day) {
         // The view's time can advance after the editions' update.
         let Some(edition) = self.editions.get(&today) else {
@@ -275,7 +304,7 @@ impl Publisher {
                 .filter(|state| is_counted(state))
                 .count()
         };
-        let confirmed_count = count_stores(|state| *state == StoreState::Confirmed);
+        let confirmed_count = count_stores(StoreState::is_confirmed);
         let untried_count =
             count_stores(|state| *state == StoreState::Uploading { failure_count: 0 });
         let store_count = edition.stores.len();
@@ -291,11 +320,13 @@ impl Publisher {
         } else if store_count == 0 {
             Some(StreamError::NoStores.to_string())
         } else {
-            let cause = self
-                .latest_failure
-                .as_ref()
-                .filter(|_| confirmed_count + untried_count == 0);
-            cause.map(|cause| format!("no store has accepted the descriptor: {cause}"))
+            // Clients take the misses of a majority for proof that the service is not published.
+            let is_minority = 2 * (confirmed_count + untried_count) < store_count;
+            let cause = self.latest_failure.as_ref().filter(|_| is_minority);
+            cause.map(|cause| match confirmed_count + untried_count {
+                0 => format!("no store has accepted the descriptor: {cause}"),
+                _ => format!("most stores have not accepted the descriptor: {cause}"),
+            })
         };
         self.state.publication.send_if_modified(|previous| {
             if previous.entries.is_empty() && !publication.entries.is_empty() {
@@ -311,20 +342,22 @@ impl Publisher {
     }
 }
 
-async fn upload_descriptor(
+/// Uploads `descriptor`, or fetches what `store` holds if `is_check`.
+async fn exchange_with_store(
     node: Arc<HiddenNode>,
     state: Arc<ServiceState>,
     day: Day,
     store: Relay,
     descriptor: Arc<ServiceDescriptor>,
-) -> UploadResult {
+    is_check: bool,
+) -> ExchangeResult {
     let mut routes = state.upload_routes.lock().clone();
     routes.shuffle(&mut create_rng());
     let routes = routes
         .into_iter()
         .filter(|route| can_link(&route.relays[2], &store));
     let route = routes.min_by_key(|route| route.health.get_failure().is_some());
-    let upload = async {
+    let exchange = async {
         let route = route.ok_or(HopFailure::at(2))?;
         let result = node
             .build_circuit(
@@ -337,11 +370,12 @@ async fn upload_descriptor(
             .health
             .record_result(result.as_ref().map(drop).map_err(|failure| *failure));
         let (hops, key) = ([&route.relays[2], &store], state.key.get_name().blind(day));
-        node.exchange_descriptor(result?, hops, &key, Some(&descriptor))
-            .await
+        let upload = (!is_check).then_some(&*descriptor);
+        node.exchange_descriptor(result?, hops, &key, upload).await
     };
-    UploadResult {
-        answer: upload.await,
+    ExchangeResult {
+        answer: exchange.await,
+        is_check,
         day,
         store: store.identity,
         descriptor,

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use finchway_directory::hidden::{DescriptorContents, OpenError, ServiceName};
+use finchway_directory::hidden::{DescriptorContents, OpenError, ServiceName, StoreAnswer};
 use finchway_protocol::{
     frame::CircuitPurpose, handshake::OnionKey, hop::HopRole, identity::Identity,
 };
@@ -22,16 +22,76 @@ use crate::{
 /// A store that has not answered by then may be paused, so the client asks the next one as well.
 const STORE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
+pub struct FetchedDescriptor {
+    pub contents: DescriptorContents,
+    /// Its store may have returned with an old disk, so a newer descriptor may exist.
+    pub is_provisional: bool,
+}
+
+/// The answers of one fetch. Provisional ones are no evidence against a service or a client's key.
+#[derive(Default)]
+struct AnswerTally {
+    miss_count: usize,
+    rejection_count: usize,
+    has_provisional_answer: bool,
+    /// A usable descriptor and its revision: the one that is not provisional, or else the highest.
+    best: Option<(u64, FetchedDescriptor)>,
+}
+
+impl AnswerTally {
+    fn add_answer(
+        &mut self,
+        answer: StoreAnswer,
+        name: &ServiceName,
+        client_key: Option<&OnionKey>,
+    ) {
+        let is_provisional = answer.is_provisional;
+        let opened =
+            (answer.descriptor).map(|held| (held.get_revision(), held.open(name, client_key)));
+        match opened {
+            Some((revision, Ok(contents))) => {
+                if !is_provisional || (self.best.as_ref()).is_none_or(|best| revision > best.0) {
+                    self.best = Some((
+                        revision,
+                        FetchedDescriptor {
+                            contents,
+                            is_provisional,
+                        },
+                    ));
+                }
+            }
+            _ if is_provisional => self.has_provisional_answer = true,
+            Some((_, Err(OpenError::NotAuthorized))) => self.rejection_count += 1,
+            _ => self.miss_count += 1,
+        }
+    }
+
+    fn into_result(self, store_count: usize) -> Result<FetchedDescriptor, StreamError> {
+        match self.best {
+            Some((_, descriptor)) => Ok(descriptor),
+            None if self.rejection_count > 0 => Err(StreamError::ServiceNotAuthorized),
+            None if 2 * self.miss_count > store_count => Err(StreamError::ServiceNotFound),
+            None if self.has_provisional_answer => Err(StreamError::StoresCatchingUp),
+            None => Err(StreamError::Unreachable {
+                role: HopRole::GatewayOrStore,
+            }),
+        }
+    }
+}
+
 impl HiddenNode {
-    /// Asks one store at a time, so that each sees only its share of a name's lookups.
-    /// `attempt_index` selects the first one, so that an outdated store does not answer every fetch.
+    /// Asks one store at a time, so that each sees only its share of a name's lookups. It fails only
+    /// after every store has answered or failed, since a single one may hold the descriptor.
+    ///
+    /// `attempt_index` selects the first store, so that an outdated one does not answer every fetch.
+    /// Only attempt 0 ends at a provisional descriptor.
     pub(super) async fn fetch_descriptor(
         self: &Arc<Self>,
         path: &ClientPath,
         name: ServiceName,
         client_key: Option<&OnionKey>,
         attempt_index: usize,
-    ) -> Result<DescriptorContents, StreamError> {
+    ) -> Result<FetchedDescriptor, StreamError> {
         let view = self.get_view()?;
         let day = view.get_day();
         let key = &name.blind(day);
@@ -45,8 +105,7 @@ impl HiddenNode {
         stores.rotate_left(attempt_index % store_count);
 
         let (mut stores, mut requests) = (stores.into_iter(), FuturesUnordered::new());
-        let (mut avoidance, mut miss_count) = (Avoidance::default(), 0);
-        let mut is_rejected = false;
+        let (mut avoidance, mut tally) = (Avoidance::default(), AnswerTally::default());
         loop {
             if let Some(store) = stores.next() {
                 let route = self.select_client_route(&view, path, store, &avoidance)?;
@@ -62,29 +121,21 @@ impl HiddenNode {
                 });
             }
             match timeout(STORE_STALL_TIMEOUT, requests.next()).await {
-                Ok(Some(Ok(Some(descriptor)))) => match descriptor.open(&name, client_key) {
-                    Ok(contents) => return Ok(contents),
-                    // One store may have a revision from before this key was listed.
-                    Err(OpenError::NotAuthorized) if is_rejected => break,
-                    Err(OpenError::NotAuthorized) => is_rejected = true,
-                    Err(_) => miss_count += 1,
-                },
-                Ok(Some(Ok(None))) => miss_count += 1,
+                Ok(Some(Ok(answer))) => tally.add_answer(answer, &name, client_key),
                 Ok(Some(Err(failed_hop))) => avoidance.failed_hops.extend(failed_hop),
                 Ok(None) => break,
                 Err(_) => {}
             }
-            if stores.len() == 0 && 2 * miss_count > store_count {
+            let is_complete = match &tally.best {
+                Some((_, best)) => !best.is_provisional || attempt_index == 0 || stores.len() == 0,
+                // One store may have a revision from before this key was listed.
+                None => tally.rejection_count > 1,
+            };
+            if is_complete {
                 break;
             }
         }
-        Err(match 2 * miss_count > store_count {
-            _ if is_rejected => StreamError::ServiceNotAuthorized,
-            true => StreamError::ServiceNotFound,
-            false => StreamError::Unreachable {
-                role: HopRole::GatewayOrStore,
-            },
-        })
+        tally.into_result(store_count)
     }
 }
 
@@ -106,7 +157,60 @@ fn order_stores(mut pairs: Vec<Vec<Identity>>) -> Vec<Identity> {
 mod tests {
     use std::collections::HashSet;
 
+    use finchway_directory::hidden::{Day, ServiceDescriptor, ServiceKey};
+    use finchway_protocol::handshake::OnionPublicKey;
+
     use super::*;
+
+    #[test]
+    fn provisional_answers_prove_no_failure_and_yield_to_a_current_descriptor() {
+        let (key, other_clients) = (
+            ServiceKey::generate(),
+            [OnionKey::generate().get_public_key()],
+        );
+        let seal_descriptor = |revision: u8, clients| {
+            let contents = DescriptorContents {
+                instance_key: OnionPublicKey([revision; 32]),
+                entries: Vec::new(),
+            };
+            ServiceDescriptor::seal(&key, Day(1), revision.into(), &contents, clients).ok()
+        };
+        let [first, second] = [1, 2].map(|revision| seal_descriptor(revision, None));
+        let private = seal_descriptor(1, Some(&other_clients));
+        // Each case has the answers of three stores with their `is_provisional`, and the expected revision.
+        for (answers, expected) in [
+            (
+                [(&None, false), (&None, false), (&None, true)],
+                Err(StreamError::ServiceNotFound),
+            ),
+            (
+                [(&None, false), (&None, true), (&None, true)],
+                Err(StreamError::StoresCatchingUp),
+            ),
+            ([(&private, true); 3], Err(StreamError::StoresCatchingUp)),
+            ([(&None, false), (&None, false), (&first, true)], Ok(1)),
+            ([(&first, true), (&second, true), (&first, true)], Ok(2)),
+            ([(&None, true), (&second, true), (&first, false)], Ok(1)),
+        ] {
+            let mut tally = AnswerTally::default();
+            for (descriptor, is_provisional) in answers {
+                let descriptor = descriptor.clone();
+                tally.add_answer(
+                    StoreAnswer {
+                        descriptor,
+                        is_provisional,
+                    },
+                    &key.get_name(),
+                    None,
+                );
+            }
+            let result = tally.into_result(answers.len());
+            assert_eq!(
+                result.map(|fetched| fetched.contents.instance_key.0[0]),
+                expected
+            );
+        }
+    }
 
     /// An authority can choose the stores of only those pairs whose seeds it has seen. It must not
     /// get every first request by that, nor a second one before each other pair has had its first.

@@ -60,6 +60,7 @@ pub fn load_tables(data_directory: &DataDirectory) -> Tables {
                 StoredDescriptor {
                     descriptor,
                     expires_at,
+                    is_restored: true,
                 },
             );
         }
