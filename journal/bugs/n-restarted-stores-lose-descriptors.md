@@ -17,7 +17,7 @@ A crash loses the uploads since then, at that store alone. An append-only log wo
 Signatures are verified when the file is read, at 72 µs each. That happens at the first request and on another thread, so a full store adds nothing to the gap of an upgrade.
 
 **Result.** The independent test restarted ten relays in turn: 24 of 723 requests were "not published" before, and 0 of 733 after, with SIGKILL and SIGTERM.
-If every store also loses its disk, 13 of 224 still are, until the next upload. That remains a limit.
+If every store also loses its disk, 13 of 224 still were, which has [its own entry](n-stores-lose-their-disks.md).
 
 **Tests.** `service_is_found_after_all_of_its_stores_have_restarted` kills every store in turn. `a_restart_keeps_valid_descriptors_and_their_expiry` covers expired, damaged and truncated entries.
 Both wait for or read the new file, so neither could run before the fix.

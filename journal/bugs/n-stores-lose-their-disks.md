@@ -39,5 +39,5 @@ Two hosts with one key now notice each other within a check, instead of at the n
 
 ## Tests
 
-`services_are_reached_without_a_wrong_error_after_all_stores_return_with_old_disks` covers the three wrong answers with real relays. MUTATIONS
+`services_are_reached_without_a_wrong_error_after_all_stores_return_with_old_disks` covers the three wrong answers with real relays. With the previous stores and the new service, it got all three in two runs of three; in the third, the checks came first.
 `answers_are_provisional_after_a_start_until_an_accepted_upload` and `provisional_answers_prove_no_failure_and_yield_to_a_current_descriptor` cover the store and the client. No test has a slow store as the only holder.
