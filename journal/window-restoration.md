@@ -188,7 +188,7 @@ An independent test found that the larger buffer made this setting worse. Linux 
 | Plain TCP | 34, 36 | |
 
 Every cut had a small congestion window, and none a narrow window. The deferral ran beside the run with 15, so its gain is within the noise, and we dropped it.
-Later independent runs cut 16 and 38 of 240, and 1 and 7 with the privilege. The setting is off by default, `status` warns of it, and it is a known issue.
+Later independent runs cut 16 and 38 of 240, and 1 and 7 with the privilege. A window scale of 0 [has since ended that](bugs/n-retracted-windows.md).
 
 ## Remaining risks
 

@@ -5,6 +5,7 @@ use std::{fs, path::Path};
 use crate::{
     cpu_quota::read_core_quota,
     tcp_memory::{parse_threshold, parse_usage_under_pressure},
+    tcp_socket::is_window_shrinking_enabled,
 };
 
 /// A table that is this full overflows in a burst.
@@ -12,13 +13,16 @@ const NEARLY_FULL_PERCENT: u64 = 90;
 /// A lower threshold holds the first flights of fewer than 4,000 streams.
 const MIN_TCP_MEMORY_BYTES: u64 = 64 << 20;
 
+const WINDOW_SHRINKING_WARNING: &str = "net.ipv4.tcp_shrink_window limits each server of an exit \
+    or endpoint to 64 kB per round trip; set it to 0";
+
 /// Returns a sentence for each such setting, with its remedy. A container cannot read all of them.
 pub fn list_host_warnings(worker_threads: usize) -> Vec<String> {
     let read_file = |path: &str| fs::read_to_string(Path::new("/proc").join(path)).ok();
     [
         check_tcp_memory(read_file),
         check_connection_table(read_file),
-        check_window_shrinking(read_file),
+        is_window_shrinking_enabled().then(|| WINDOW_SHRINKING_WARNING.to_owned()),
         check_cpu_quota(read_core_quota(), worker_threads),
     ]
     .into_iter()
@@ -61,12 +65,6 @@ fn check_connection_table(read_file: impl Fn(&str) -> Option<String>) -> Option<
     })
 }
 
-fn check_window_shrinking(read_file: impl Fn(&str) -> Option<String>) -> Option<String> {
-    let text = "net.ipv4.tcp_shrink_window drops segments of paced servers, which can cut their \
-                replies; set it to 0";
-    (read_file("sys/net/ipv4/tcp_shrink_window")?.trim() == "1").then(|| text.to_owned())
-}
-
 /// The workers and the control plane cannot use more than a core each.
 fn check_cpu_quota(core_count: Option<f64>, worker_threads: usize) -> Option<String> {
     let core_count = core_count.filter(|&count| count < (worker_threads + 1) as f64)?;
@@ -100,13 +98,6 @@ mod tests {
             assert_eq!(warning.is_some(), expected.is_some(), "{warning:?}");
             assert!(warning.unwrap_or_default().contains(expected.unwrap_or("")));
         }
-    }
-
-    #[test]
-    fn window_shrinking_is_reported_if_it_is_enabled() {
-        let warnings = [Some("1\n"), Some("0\n"), None]
-            .map(|text| check_window_shrinking(|_| text.map(str::to_owned)).is_some());
-        assert_eq!(warnings, [true, false, false]);
     }
 
     #[test]

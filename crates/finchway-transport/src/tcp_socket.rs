@@ -1,14 +1,14 @@
 //! Creates and configures the sockets that may become links or connect to destinations.
 
 use std::{
-    io,
+    fs, io,
     net::{IpAddr, SocketAddr},
     os::fd::AsFd,
     sync::Once,
     time::Duration,
 };
 
-use finchway_datapath::{InitialWindow, SocketIo};
+use finchway_datapath::{InitialWindow, SocketIo, SocketOption};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -59,11 +59,26 @@ pub async fn connect_destination(
     source: Option<IpAddr>,
     window: InitialWindow,
 ) -> io::Result<TcpStream> {
+    // This precedes the socket, which may take the last descriptor.
+    let must_disable_scaling =
+        window != InitialWindow::KernelDefault && is_window_shrinking_enabled();
     let socket = create_raw_socket(address)?;
-    window.prepare_socket(&LinuxSocket(socket.as_fd()))?;
+    let linux_socket = LinuxSocket(socket.as_fd());
+    window.prepare_socket(&linux_socket)?;
+    if must_disable_scaling {
+        linux_socket.set_option(SocketOption::WindowClamp(u16::MAX.into()))?;
+    }
     let stream = start_connect(socket, address, source)?;
     wait_for_handshake(&stream).await?;
     Ok(stream)
+}
+
+/// Returns whether Linux retracts advertised windows, and then drops the segments that are in flight.
+///
+/// Pacing closes a window many times a second, so it would do that to most downloads. It exempts only
+/// a connection whose window scale is 0: see `journal/bugs/n-retracted-windows.md`.
+pub(crate) fn is_window_shrinking_enabled() -> bool {
+    fs::read("/proc/sys/net/ipv4/tcp_shrink_window").is_ok_and(|value| value.starts_with(b"1"))
 }
 
 /// Connects a socket for [`Connector::connect_over`](crate::tls::Connector::connect_over).

@@ -38,6 +38,9 @@ pub fn attach_node(
     if node.group.ecn {
         namespace.set_ipv4_sysctls(&[("tcp_ecn", "1")])?;
     }
+    if node.group.shrink_window {
+        namespace.set_ipv4_sysctls(&[("tcp_shrink_window", "1")])?;
+    }
     let peer = format!("{HOST_DEVICE} netns {}", namespace.get_path());
     let address = address.to_string();
     let mut router_commands = String::new();

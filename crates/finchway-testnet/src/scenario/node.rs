@@ -23,6 +23,8 @@ pub struct NodeGroup {
     pub queue: QueueKind,
     /// The host requests ECN on the connections that it opens, and its fq_codel marks packets.
     pub ecn: bool,
+    /// The host sets `net.ipv4.tcp_shrink_window`.
+    pub shrink_window: bool,
     /// The `initcwnd` and `initrwnd` of the host's route, in segments. Absent means the kernel's.
     pub initcwnd: Option<u32>,
     pub shaper: ShaperLocation,
@@ -112,6 +114,7 @@ impl Default for NodeGroup {
             downlink: None,
             queue: QueueKind::Fifo,
             ecn: false,
+            shrink_window: false,
             initcwnd: None,
             shaper: ShaperLocation::Router,
             fifo: TimeSpan(Duration::from_millis(100)),

@@ -2,19 +2,25 @@
 
 use std::{
     io::{Read, Write},
-    net::{SocketAddr, TcpStream},
+    net::{SocketAddr, TcpListener, TcpStream},
     sync::mpsc,
     thread,
 };
 
-use finchway_transport::tcp_info::read_tcp_info;
+use finchway_transport::{
+    InitialWindow,
+    tcp_info::read_tcp_info,
+    tcp_socket::{connect_destination, send_pending_ack},
+};
+use socket2::SockRef;
 
 use crate::support::*;
 
 /// An exit paces no loopback address.
 const SERVER_ADDRESS: &str = "192.0.2.1";
 
-const FIRST_FLIGHT_BYTES: usize = 14_480;
+const SEGMENT_BYTES: usize = 1448;
+const FIRST_FLIGHT_BYTES: usize = 10 * SEGMENT_BYTES;
 const REQUEST: &[u8] = b"request";
 
 /// An exit that takes its downlink for 8 Mbit/s, and a server behind it.
@@ -130,4 +136,47 @@ fn surge_of_requests_withdraws_windows_and_loses_no_byte_with_the_privilege() {
 #[test]
 fn surge_of_requests_keeps_every_window_without_the_privilege() {
     run_in_namespaces(|| assert_eq!(count_withdrawn_windows(false), 0));
+}
+
+/// Fills the window of a socket that is not read, with an ACK for each segment. Returns the right edge of
+/// the window after each ACK.
+async fn record_right_edges(window: InitialWindow) -> Vec<u64> {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let socket = connect_destination(address, None, window).await.unwrap();
+    // As in the data path, an overflow must not enlarge the buffer.
+    let size = SockRef::from(&socket).recv_buffer_size().unwrap();
+    (SockRef::from(&socket).set_recv_buffer_size(size / 2)).unwrap();
+    let mut server = listener.accept().unwrap().0;
+    server.set_nodelay(true).unwrap();
+    let mut right_edges = Vec::new();
+    loop {
+        let sample = read_tcp_info(&server).unwrap();
+        right_edges.push(sample.acked_bytes + sample.peer_window_bytes as u64);
+        if sample.peer_window_bytes < SEGMENT_BYTES {
+            return right_edges;
+        }
+        server.write_all(&[0; SEGMENT_BYTES]).unwrap();
+        wait_until("the segment is acknowledged", || {
+            send_pending_ack(&socket);
+            read_tcp_info(&server).unwrap().acked_bytes > sample.acked_bytes
+        });
+    }
+}
+
+/// The kernel drops a segment beyond a retracted edge, which reduces the server's congestion window.
+#[test]
+fn no_window_is_retracted_with_tcp_shrink_window() {
+    run_in_namespaces(|| {
+        let path = "/proc/sys/net/ipv4/tcp_shrink_window";
+        run_script(&format!("[ ! -e {path} ] || echo 1 >{path}"));
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        for window in [InitialWindow::FirstFlight, InitialWindow::TwoFlights] {
+            let right_edges = runtime.block_on(record_right_edges(window));
+            assert!(
+                right_edges.len() > 10 && right_edges.is_sorted(),
+                "{window:?}: {right_edges:?}"
+            );
+        }
+    });
 }
