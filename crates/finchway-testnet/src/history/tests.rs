@@ -377,6 +377,37 @@ fn partial_records_of_a_killed_process_are_skipped_and_other_versions_rejected()
 }
 
 #[test]
+fn restored_stream_continues_its_record_although_each_worker_records_a_start() {
+    let count_stream_records = |worker_count, change| {
+        let create_stream_event = |change| Event::Stream {
+            stream: 1,
+            is_client: false,
+            application_port: None,
+            change,
+            offsets: Default::default(),
+        };
+        let starts = vec![Event::Started { format_version: 1 }; worker_count];
+        let [before, after] =
+            [StreamChange::Detached, change].map(|change| vec![create_stream_event(change)]);
+        let lines = ([starts.clone(), before, starts, after].concat().into_iter())
+            .map(|event| serde_json::to_string(&Record { time_us: 1, event }).unwrap() + "\n");
+        let text = String::from_iter(lines);
+        let history = NodeHistory::read(text.as_bytes(), Duration::ZERO, Duration::ZERO);
+        history.unwrap().streams.len()
+    };
+    for worker_count in 1..=3 {
+        assert_eq!(
+            count_stream_records(worker_count, StreamChange::Restored),
+            1
+        );
+        assert_eq!(
+            count_stream_records(worker_count, StreamChange::Detached),
+            2
+        );
+    }
+}
+
+#[test]
 fn stall_counts_only_for_a_stream_whose_standby_or_guard_is_intact() {
     let mut records = load_records();
     for stream in records.histories["client0"].streams.clone() {

@@ -173,7 +173,10 @@ impl Summary {
                     format_version == FORMAT_VERSION,
                     "format_version is {format_version}, expected {FORMAT_VERSION}"
                 );
-                self.advance_process();
+                // Each worker of a process records its start.
+                if !self.open_streams.is_empty() {
+                    self.advance_process();
+                }
             }
             Event::Requested { channel } => self.get_channel(channel, time).is_outbound = true,
             Event::Created { channel, .. } => {
