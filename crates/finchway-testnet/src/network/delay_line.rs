@@ -92,11 +92,10 @@ impl DelayLine {
     /// Attaches to all interfaces of the calling thread's network namespace.
     pub fn start(scenario: &Scenario, seed: u64, routes: Routes) -> Result<Self> {
         let (links, routes) = (LinkImpairments::new(scenario, seed), Arc::new(routes));
-        let flow_counts = scenario.workloads.iter().map(|workload| workload.count);
         let thread_count = match routes.tunnel {
             // A second reader of the tunnel would reorder frames.
             Some(_) => 1,
-            None => compute_delay_line_thread_count(routes.interfaces.len(), flow_counts.sum()),
+            None => compute_delay_line_thread_count(routes.interfaces.len(), scenario),
         };
         let mut shards = Vec::new();
         for index in 0..thread_count as u64 {
