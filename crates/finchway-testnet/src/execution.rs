@@ -32,6 +32,9 @@ impl Experiment {
             self.format_variant()
         );
         barrier.wait_for_machines()?;
+        if let Some(host) = load::name_server::find_host(network, &self.scenario) {
+            load::name_server::configure_resolver(host, node_directory)?;
+        }
         let before_start = monitor::CpuReading::read_counters()?;
         let mut daemons = system::start_daemons(self, network, node_directory)?;
         let start_times = monitor::CpuReading::read_counters()?.compute_times_since(&before_start);

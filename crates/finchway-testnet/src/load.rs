@@ -7,6 +7,7 @@ mod connection;
 mod flow;
 mod interruption;
 mod latency;
+pub(crate) mod name_server;
 pub mod payload;
 mod peers;
 mod recorder;
@@ -67,6 +68,10 @@ pub(crate) async fn generate_load(
         .collect();
     let (tasks, server_tasks) = (Tasks::default(), Tasks::default());
     start_servers(network, &recorders, &server_tasks)?;
+    if let Some(host) = name_server::find_host(network, scenario).filter(|host| host.is_local) {
+        let socket = name_server::bind_server_socket(host)?;
+        server_tasks.spawn(name_server::answer_queries(socket));
+    }
     if let Some(peers) = peers {
         peers.connect_links(clock, &tasks);
     }

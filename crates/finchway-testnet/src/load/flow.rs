@@ -13,6 +13,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 
 use super::connection::{connect_directly, connect_to_client, send_proxy_request};
+use super::name_server::generate_name;
 use super::peers::{FlowEnds, Peers};
 use super::recorder::Recorder;
 use super::request::Request;
@@ -138,11 +139,14 @@ impl Flow {
                 .await
                 .map(Stream::Tcp);
         }
+        let new_name =
+            (self.recorder.workload.resolve_names).then(|| generate_name(self.destination.ip()));
         if let Some(peers) = &self.peers {
             let seed = self.rng.clone().random::<u64>() ^ circuit_index as u64;
             let ends = FlowEnds {
                 source: self.source.address.into(),
                 destination: self.destination,
+                hostname: new_name,
                 kind: self.recorder.workload.kind,
                 index: self.index,
             };
@@ -161,8 +165,8 @@ impl Flow {
                 port: proxy.local_addr()?.port(),
                 time: self.recorder.clock.now(),
             });
-        let destination = match &self.endpoint_hostname {
-            Some(hostname) => TargetAddr::Domain(hostname.into(), self.destination.port()),
+        let destination = match self.endpoint_hostname.clone().or(new_name) {
+            Some(hostname) => TargetAddr::Domain(hostname, self.destination.port()),
             None => TargetAddr::Ip(self.destination),
         };
         let key = self.create_isolation_key(circuit_index);

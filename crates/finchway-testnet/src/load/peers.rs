@@ -70,6 +70,8 @@ struct PeerGroup {
 pub struct FlowEnds {
     pub source: IpAddr,
     pub destination: SocketAddr,
+    /// Replaces the address of `destination` in the open.
+    pub hostname: Option<String>,
     pub kind: WorkloadKind,
     pub index: usize,
 }
@@ -172,10 +174,20 @@ impl Peers {
             }
             // Like a client's spare circuit, it costs the exit no descriptor.
             _ if flow.kind == WorkloadKind::Idle => (2, None),
-            _ => (2, Some(circuit::create_open(flow.destination))),
+            _ => (
+                2,
+                Some(circuit::create_open(
+                    flow.destination,
+                    flow.hostname.clone(),
+                )),
+            ),
         };
         let link = source.links[source_index].wait().await;
-        let _slot = self.handshake_slots.acquire().await?;
+        // With a lookup, the slots would allow under 3,000 opens a second.
+        let _slot = match flow.hostname {
+            Some(_) => None,
+            None => Some(self.handshake_slots.acquire().await?),
+        };
         let halves = loop {
             match ClientEnd::open(
                 link,

@@ -40,6 +40,8 @@ pub struct Workload {
     pub skip_warm_up: bool,
     /// Repeats a SOCKS request that fails because no relay has room.
     pub retry_refusals: bool,
+    /// Opens each stream to a new name, which the exit must look up.
+    pub resolve_names: bool,
     pub request_size: Bounds<Size>,
     pub response_size: Bounds<Size>,
     /// The time between the starts of consecutive exchanges or fetches of one flow.
@@ -84,6 +86,7 @@ impl Default for Workload {
             warm_up: TimeSpan::default(),
             skip_warm_up: false,
             retry_refusals: false,
+            resolve_names: false,
             request_size: Bounds(Size(100), Size(500)),
             response_size: Bounds(Size(1000), Size(4000)),
             interval: Bounds(

@@ -326,7 +326,7 @@ impl CircuitEnd {
 }
 
 /// Returns the message that makes an exit connect to `destination`.
-pub fn create_open(destination: SocketAddr) -> Message<'static> {
+pub fn create_open(destination: SocketAddr, hostname: Option<String>) -> Message<'static> {
     let request = OpenRequest {
         token: StreamToken(rand::random()),
         epoch: 0,
@@ -335,7 +335,7 @@ pub fn create_open(destination: SocketAddr) -> Message<'static> {
             credit_limit: DOWNLOAD_WINDOW.into(),
         },
         target: Some(Target::new(
-            destination.ip().to_string(),
+            hostname.unwrap_or_else(|| destination.ip().to_string()),
             destination.port(),
         )),
         send_offset: 0,
