@@ -43,6 +43,8 @@ pub struct DataPathSettings {
     pub bandwidth_rate: Option<u64>,
     pub max_queue_memory: u64,
     pub worker_threads: usize,
+    /// While the uplink's rate is below this many bytes per second, the first worker gets all new links.
+    pub min_parallel_rate: u64,
     /// Any other node wakes less often while it is idle.
     pub is_relay: bool,
     /// The protocol extensions that the node supports. Hops can tell a client with fewer from other clients.
@@ -58,6 +60,7 @@ impl Default for DataPathSettings {
             bandwidth_rate: None,
             max_queue_memory: compute_default_queue_memory(),
             worker_threads: 1,
+            min_parallel_rate: 0,
             is_relay: false,
             extensions: ExtensionSet::all(),
             history_file: None,
@@ -72,6 +75,7 @@ pub struct DataPath(Arc<Workers>);
 struct Workers {
     inboxes: Arc<Inboxes>,
     assigned_link_count: AtomicUsize,
+    min_parallel_rate: u64,
 }
 
 impl DataPath {
@@ -96,6 +100,7 @@ impl DataPath {
         let data_path = Self(Arc::new(Workers {
             inboxes: inboxes.clone(),
             assigned_link_count: AtomicUsize::new(0),
+            min_parallel_rate: settings.min_parallel_rate,
         }));
         for (index, (poll, engine)) in polls.into_iter().zip(engines).enumerate() {
             let worker = Worker::new(
@@ -121,7 +126,10 @@ impl DataPath {
     ) -> io::Result<Link> {
         let (socket, records) = stream.into_parts();
         let inboxes = &self.0.inboxes;
-        let link_index = self.0.assigned_link_count.fetch_add(1, Ordering::Relaxed);
+        let link_index = match self.get_uplink().get_rate() < self.0.min_parallel_rate {
+            true => 0,
+            false => self.0.assigned_link_count.fetch_add(1, Ordering::Relaxed),
+        };
         let (reply, link) = oneshot::channel();
         let request = Request::AddLink {
             socket: Arc::new(LinuxSocket(socket.into_std()?)),

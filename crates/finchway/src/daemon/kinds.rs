@@ -9,7 +9,7 @@ use finchway_storage::DataDirectory;
 use finchway_transport::handover::InheritedState;
 use prometheus_client::registry::Registry;
 
-use super::{Daemon, Settings, worker_count::compute_worker_count};
+use super::{Daemon, Settings, worker_count::select_workers};
 use crate::{
     config::{AuthorityConfig, EndpointConfig, RelayConfig},
     status::StatusDetails,
@@ -75,7 +75,7 @@ impl Daemon for Relay {
         }
         let core_count = thread::available_parallelism().map_or(1, usize::from);
         let (rates, data_path) = (load_line_rates(data_directory), &mut settings.data_path);
-        data_path.worker_threads = compute_worker_count(
+        (data_path.worker_threads, data_path.min_parallel_rate) = select_workers(
             rates,
             data_path.bandwidth_rate,
             settings.roles.exit,
