@@ -6,6 +6,9 @@ One machine carries 160 relays, where many circuits share a link and no machine 
 Do the promises hold when nearly every link carries one circuit, and whole machines are killed, paused and cut off?
 And at 6,500 relays, which phase is farthest from its limit? We ask 640 relays first, on 20 machines.
 
+A third question follows from the invalid runs below. Most of their packets were heartbeats, which grow with the clients that hold circuits. If three quarters of the clients are dormant,
+is the timing valid at the density of the full size, 25 relays on a machine, and do the promises then hold? We ask 640 relays on 26 machines.
+
 ## Full size
 
 6,500 relays and 60,000 clients on 256 virtual machines of 8 cores, with the daemon of `105fe504` and seed 8102. One run.
