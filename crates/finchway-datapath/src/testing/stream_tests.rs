@@ -203,6 +203,29 @@ fn unconfirmed_download_takes_one_cell_from_a_late_circuit_and_all_from_a_timely
 }
 
 #[test]
+fn exit_repeats_little_of_a_download_that_leaves_a_timely_circuit() {
+    let get_relayed_bytes = |case: &Case| {
+        case.network.nodes[EXIT]
+            .shared
+            .sum_statistics()
+            .relayed_bytes
+    };
+    let mut case = start_download_with_slow_first_circuit(0);
+    run_in_steps(&mut case, 5 * SECOND);
+    case.network.nodes[EXIT].is_paused = true;
+    move_stream(&mut case);
+    case.network.nodes[CLIENT].is_paused = true;
+    case.network.nodes[EXIT].is_paused = false;
+    let relayed_bytes = get_relayed_bytes(&case);
+    run_in_steps(&mut case, SECOND / 10);
+    let byte_count = get_relayed_bytes(&case) - relayed_bytes;
+    assert!((4096..10_000).contains(&byte_count), "{byte_count}");
+    case.network.nodes[CLIENT].is_paused = false;
+    finish_stream(&mut case);
+    case.check_outcomes();
+}
+
+#[test]
 fn circuit_is_stalled_while_it_delivers_stale_cells() {
     let mut case = start_download_with_slow_first_circuit(0);
     run_in_steps(&mut case, SECOND);

@@ -6,7 +6,10 @@ use std::{
 mod saved;
 
 pub use self::saved::SavedReceiver;
-use super::{ACKNOWLEDGEMENT_BYTES, ACKNOWLEDGEMENT_THRESHOLD, MIN_READ_BYTES, MIN_WINDOW};
+use super::{
+    ACKNOWLEDGEMENT_BYTES, ACKNOWLEDGEMENT_THRESHOLD, MAX_UNCONFIRMED_BYTES, MIN_READ_BYTES,
+    MIN_WINDOW,
+};
 use crate::{
     ProtocolError,
     credit::{FAST_SHRINK_DIVISOR, ReceiveWindow},
@@ -336,6 +339,15 @@ impl StreamReceiver {
             received_offset: self.received_offset,
             credit_limit: self.get_credit_limit(),
         }
+    }
+
+    /// Like [`Self::take_resume_point`], while the previous circuit still delivers. The peer would repeat what
+    /// that has in flight, so most of its credit waits for the next acknowledgement, which lets it skip ahead.
+    pub fn take_provisional_resume_point(&mut self) -> ResumePoint {
+        let mut resume_point = self.take_resume_point();
+        self.unsent_credit = (self.get_open_credit()).saturating_sub(MAX_UNCONFIRMED_BYTES) as u32;
+        resume_point.credit_limit -= u64::from(self.unsent_credit);
+        resume_point
     }
 
     /// Releases unused buffer capacity.

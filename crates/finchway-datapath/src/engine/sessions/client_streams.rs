@@ -317,7 +317,10 @@ impl Sessions {
             .start_open(context.now + context.suspended_duration)
             .filter(|_| !has_failed)
             .unzip();
-        let resume_point = stream.receiver.take_resume_point();
+        let resume_point = match stream.traffic.previous_gaps {
+            Some(_) => stream.receiver.take_provisional_resume_point(),
+            None => stream.receiver.take_resume_point(),
+        };
         let request = OpenRequest {
             token: client.get_token(),
             epoch: stream.epoch,
