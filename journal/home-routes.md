@@ -140,3 +140,17 @@ Not built:
 
 - **Probing the home route just before the return.** It leaves the same gap for any fault within the following round trip.
 - **Holding that data back, and dropping it at the confirmation.** It has neither cost, but needs a second receive buffer, outside the memory limit.
+
+## A return over a long route
+
+The only gap over 1 s in a [run of 640 relays](network-time.md) was a return. An Asian client took 120 kB from its old circuit until the confirmation, and the exit repeated all of it over a new TCP connection. Slow start needed 1.18 s for that.
+
+Our first idea was to acknowledge at the confirmation, since the far end then skips ahead. It would not help, by reading: the exit's hop credit lets all 120 kB reach the guard's queue before that acknowledgement arrives.
+So the resume point of a voluntary move now grants only 4 KiB, and the acknowledgement carries the rest. The gap is one round trip, and the protocol is unchanged.
+
+| `distant-return`, seeds 1 to 4, round trip 0.3 s | Longest gap outside the fault, ms | Mbit/s |
+|---|---|---|
+| Full credit | 826 to 895 | 16.3 to 17.3 |
+| 4 KiB until the confirmation | 301 to 308 | 16.4 to 17.4 |
+
+Uploads are unchanged: they already send at most 4 KiB before a confirmation, which states the far end's offset.
