@@ -9,7 +9,27 @@ And at 6,500 relays, which phase is farthest from its limit? We ask 640 relays f
 A third question follows from the invalid runs below. Most of their packets were heartbeats, which grow with the clients that hold circuits. If three quarters of the clients are dormant,
 is the timing valid at the density of the full size, 25 relays on a machine, and do the promises then hold? We ask 640 relays on 26 machines.
 
-## Full size
+## 640 relays, with valid timing
+
+26 virtual machines of 8 cores, with the daemon of `77f7efe6`, `--bulk-clients 2`, and a chat exchange every 5 to 15 s. One machine was killed, one paused and one cut off. One run each.
+In *dormant*, 1,400 of the 5,580 chat clients open a stream, after five minutes in which all have closed their circuits.
+
+| | Dormant (seed 8201) | All active (8202) | Limit |
+|---|--:|--:|--:|
+| Waiting for the host, mean | 4.7% | 3.3% | |
+| Packets a second between machines | 211,000 | 347,000 | |
+| Packets late, p99 | 1.3 ms | 0.8 ms | 10 |
+| Added p99 across saturated relays | 19 ms | 25 ms | 50 |
+| Slowest teardown | 3.4 s | 3.4 s | 5 |
+| False teardowns | 0 | 0 | 0 |
+| Refusal p99 | 1.5 ms of 2 | **14 ms** of 180 | 10 |
+| Longest gap | **1.31 s** | **1.18 s** | 1 |
+| Stall p99 with a standby; with a guard | 1.6; 2.2 s | 1.3; 1.7 s | 1; 1.5 |
+
+**Our guess was wrong: the load was not what had made the timing invalid.** The hosts were quieter on this day, and the run with more packets than the invalid ones was the most punctual.
+The three gaps over 1 s in the first run are the first opens of dormant clients, which have no circuit yet, and which the harness counts from the start of the load. That of the second was [a return](home-routes.md#a-return-over-a-long-route), since fixed.
+
+## Full size, on contended hosts
 
 6,500 relays and 60,000 clients on 256 virtual machines of 8 cores, with the daemon of `105fe504` and seed 8102. One run.
 Thirteen real machines were killed at 51 s, thirteen paused for 10 s at 64 s, and thirteen cut off for 10 s at 80 s.
@@ -46,6 +66,9 @@ The files were in memory. The machines were mostly idle during the start, becaus
   The other half of those exchanges crossed none of that tenth, but the median machine's packets were 65 ms late at p99 even before the load. The measure omits the servers' machines.
 - *A daemon that amplifies lateness.* The four slowest exchanges, of 5 to 19 s, crossed one exit of 31 Mbit/s while the streams opened. The relay with the most slow exchanges had a line of 47 Mbit/s,
   an estimate of 7, and 2,486 waits of half a second or more. Late packets look like a queue, and we have no rule that tells them apart.
+  The relays' own counters later weakened that reading. The five largest relays that we examined had estimates of 4 to 13 Mbit/s, or in one case 44, on lines of 31 to 49. One of the low ones had no waits at all,
+  so such an estimate may just be a lower bound that light traffic never raised. Those with false teardowns had refused 646 to 7,153 circuits for the lag of their event loop, so they lacked CPU time.
+  In virtual time, a relay of 20 Mbit/s with 650 circuits that was paused for 40% of the time, with its output held, kept 70% of its line in use, and chat waited about as long as the longest pauses (one run each as a middle and an exit).
 - *An earlier fault.* See [the teardown after a pause](bugs/n-teardown-after-paused-machine.md).
 - *Silence.* A killed machine sends no reset, so the streams of its exits end only after 65 s.
 
