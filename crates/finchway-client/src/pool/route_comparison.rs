@@ -6,11 +6,11 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use finchway_protocol::frame::CircuitPurpose;
-use finchway_scheduler::TokenBucket;
+use rand::RngExt;
 
 use super::{
     circuit_set::Circuit,
@@ -20,24 +20,21 @@ use super::{
     retry_budget::Repair,
     state::{State, Timer},
 };
-use crate::backoff::add_jitter;
+use crate::random::create_rng;
 
-/// A comparison costs two builds, and a third if the standby has the new middle.
-const COMPARISON_BURST_SIZE: f64 = 3.0;
-const COMPARISONS_PER_SECOND: f64 = 1.0 / 30.0;
-/// A middle on another continent adds at least this much. On a shorter route, the builds would
-/// load the guard's line for little gain.
+/// A comparison costs two builds, and a third if the standby has the new middle. It waits for a
+/// uniformly random part of this time, so that clients that start together do not build together.
+const MAX_COMPARISON_DELAY: Duration = Duration::from_secs(30);
+/// In a model of 6,500 relays, shorter routes are 22% of all and have 2% of the gain: 6 ms each.
 const MIN_COMPARED_ROUND_TRIP: Duration = Duration::from_millis(150);
 /// For this long after a refusal, the candidates would compete with streams for admission.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(30);
-/// How often a comparison that has to wait is reconsidered.
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The client's comparisons, of which one runs at a time.
+#[derive(Default)]
 pub struct RouteComparisons {
     queued_ids: BTreeSet<GroupId>,
     running: Option<Comparison>,
-    rate_limit: TokenBucket,
 }
 
 struct Comparison {
@@ -48,14 +45,6 @@ struct Comparison {
 }
 
 impl RouteComparisons {
-    pub fn new(now: Instant) -> Self {
-        Self {
-            queued_ids: BTreeSet::new(),
-            running: None,
-            rate_limit: TokenBucket::new(COMPARISONS_PER_SECOND, COMPARISON_BURST_SIZE, now),
-        }
-    }
-
     pub fn has_candidate(&self, id: CircuitId) -> bool {
         (self.running.iter()).any(|comparison| comparison.candidates.contains_key(&id))
     }
@@ -69,24 +58,28 @@ impl RouteComparisons {
 pub fn request_comparison(state: &mut State, id: StreamId) {
     let group_id = state.streams[id].group_id;
     state.comparisons.queued_ids.extend(group_id);
-    start_next_comparison(state);
+    schedule_comparison(state);
 }
 
-/// Starts the oldest group's comparison, or else sets the timer for the next attempt.
+/// Starts the comparison of the oldest group that needs one, or else waits for another random delay.
 pub fn start_next_comparison(state: &mut State) {
-    let now = state.now;
     while state.comparisons.running.is_none()
-        && let Some(&id) = state.comparisons.queued_ids.first()
+        && !has_urgent_builds(state)
+        && let Some(id) = state.comparisons.queued_ids.pop_first()
     {
-        let mut start_time = state.comparisons.rate_limit.compute_ready_time(1.0, now);
-        if has_urgent_builds(state) {
-            start_time = start_time.max(now + add_jitter(RETRY_INTERVAL));
-        }
-        if start_time > now {
-            return (state.timers).set_deadline(Timer::Comparison, Some(start_time));
-        }
-        state.comparisons.remove_request(id);
         start_comparison(state, id);
+    }
+    schedule_comparison(state);
+}
+
+/// Each delay is drawn anew. A fixed phase would let exits link the circuits of one client.
+fn schedule_comparison(state: &mut State) {
+    if state.comparisons.running.is_none()
+        && !state.comparisons.queued_ids.is_empty()
+        && !state.timers.has_deadline(Timer::Comparison)
+    {
+        let delay = create_rng().random_range(Duration::ZERO..MAX_COMPARISON_DELAY);
+        (state.timers).set_deadline(Timer::Comparison, Some(state.now + delay));
     }
 }
 
@@ -118,7 +111,7 @@ pub fn handle_candidate_event(state: &mut State, id: CircuitId, event: CircuitEv
     };
     if let Some(comparison) = state.comparisons.running.take_if(is_complete) {
         finish_comparison(state, comparison);
-        start_next_comparison(state);
+        schedule_comparison(state);
     }
 }
 
@@ -166,7 +159,6 @@ fn start_comparison(state: &mut State, group_id: GroupId) {
         }));
     }
     if !candidates.is_empty() {
-        state.comparisons.rate_limit.charge_tokens(1.0, now);
         state.comparisons.running = Some(Comparison {
             group_id,
             primary_id,

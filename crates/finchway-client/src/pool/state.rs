@@ -66,7 +66,7 @@ impl State {
             retry_budget: RetryBudget::default(),
             stall_timer: StallTimer::default(),
             diagnostics: Diagnostics::default(),
-            comparisons: RouteComparisons::new(now),
+            comparisons: RouteComparisons::default(),
             timers: Timers::new(),
             effects: VecDeque::new(),
             id_count: 0,

@@ -30,6 +30,10 @@ impl<K: Copy + Hash + Ord> Timers<K> {
         }
     }
 
+    pub fn has_deadline(&self, key: K) -> bool {
+        self.deadlines.contains_key(&key)
+    }
+
     pub fn get_next_deadline(&self) -> Option<Instant> {
         self.queue.first().map(|(deadline, _)| *deadline)
     }

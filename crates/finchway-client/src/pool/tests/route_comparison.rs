@@ -29,9 +29,19 @@ fn start_with_stream() -> Simulation {
     simulation
 }
 
+/// Advances the time until a build runs, but by at most 31 s. Returns the elapsed time.
+fn wait_for_build(simulation: &mut Simulation) -> Duration {
+    let start_time = simulation.now;
+    while simulation.list_builds().is_empty() && (simulation.now - start_time).as_secs() < 31 {
+        simulation.advance_time(0.05);
+    }
+    simulation.now - start_time
+}
+
 /// Reports the stream as interactive, and returns the candidates that are then probed.
 fn request_comparison(simulation: &mut Simulation, index: usize) -> Vec<CircuitId> {
     simulation.send_stream_event(index, StreamEvent::Interactive);
+    wait_for_build(simulation);
     simulation.advance_time(0.5);
     mem::take(&mut simulation.probed_ids)
 }
@@ -80,7 +90,9 @@ fn stream_returns_to_the_fastest_middle_after_its_outage() {
     simulation.fail_node(middle, STOPPED);
     simulation.advance_time(1.0);
     simulation.send_circuit_event(0, create_round_trip(150));
-    assert!(request_comparison(&mut simulation, 0).is_empty());
+    simulation.send_stream_event(0, StreamEvent::Interactive);
+    simulation.advance_time(31.0);
+    assert!(simulation.probed_ids.is_empty());
     simulation.faults.clear();
     simulation.advance_time(8.0);
     assert_eq!(simulation.get_relay(0, HopRole::Middle), middle);
@@ -113,6 +125,7 @@ fn failed_candidate_does_not_block_the_other() {
         let mut simulation = start_with_stream();
         let circuit_count = simulation.circuits.len();
         simulation.send_stream_event(0, StreamEvent::Interactive);
+        wait_for_build(&mut simulation);
         let [failed_id, id] = simulation.list_builds().try_into().unwrap();
         let middle = get_middle(&simulation, id);
         let failed_middle = get_middle(&simulation, failed_id);
@@ -160,8 +173,26 @@ fn comparisons_run_one_at_a_time_and_at_a_limited_rate() {
             probed_ids.insert(id);
         }
     }
-    // Three at once, and one more every 30 s.
-    assert_eq!(probed_ids.len(), 2 * 6);
+    // The mean is 7 comparisons. 18 have a chance of under one in a million.
+    assert!(
+        (2 * 3..2 * 18).contains(&probed_ids.len()),
+        "{} candidates",
+        probed_ids.len()
+    );
+}
+
+#[test]
+fn clients_that_start_together_spread_their_first_comparisons() {
+    let delays = [(); 40].map(|()| {
+        let mut simulation = start_with_stream();
+        simulation.send_stream_event(0, StreamEvent::Interactive);
+        wait_for_build(&mut simulation).as_secs()
+    });
+    let tens = HashSet::<_>::from_iter(delays.map(|seconds| seconds / 10));
+    assert!(
+        tens.is_superset(&[0, 1, 2].into()) && delays.iter().all(|&seconds| seconds <= 30),
+        "{delays:?}"
+    );
 }
 
 #[test]
@@ -180,7 +211,7 @@ fn comparison_waits_behind_a_slow_uplink_and_after_a_refusal() {
         simulation.advance_time(20.0);
         assert!(simulation.probed_ids.is_empty());
         simulation.pool.set_slow_uplink_rate(None);
-        simulation.advance_time(15.0);
+        simulation.advance_time(45.0);
         assert_eq!(simulation.probed_ids.len(), 2);
     }
 }
