@@ -145,6 +145,8 @@ pub struct CellContent {
     pub data_message_count: u32,
     /// Its loss would delay an application.
     pub needs_receipt: bool,
+    /// Some of what needs that receipt does not end a stream.
+    pub is_urgent: bool,
     /// It holds more than a receipt.
     pub may_be_answered: bool,
 }
@@ -161,13 +163,12 @@ impl CellContent {
             self.data_length += data.len();
             self.data_message_count += 1;
         }
-        self.needs_receipt |= matches!(
+        self.is_urgent |= matches!(
             message,
-            Message::Stream(
-                _,
-                Data(_) | End | Open(_) | Reopen(..) | Opened(_) | Reset(_) | StopSending
-            ) | Message::Protect(_)
+            Message::Stream(_, Data(_) | Open(_) | Reopen(..) | Opened(_)) | Message::Protect(_)
         );
+        self.needs_receipt |=
+            self.is_urgent || matches!(message, Message::Stream(_, End | Reset(_) | StopSending));
         self.may_be_answered |= !matches!(message, Message::Receipt { .. });
     }
 }

@@ -34,9 +34,10 @@ const RECEIPT_DELAY: Duration = Duration::from_millis(25);
 /// The receiver keeps probing for this long after bulk, whose source may only be waiting for a window.
 const MAX_SOURCE_PAUSE: Duration = Duration::from_millis(400);
 
-/// Circuits often start in crowds, whose first bursts delay each other. Moves would only add to them.
+/// Streams often start and end in crowds, whose bursts delay each other. Moves would only add to them.
+/// So a young circuit, and one that has sent only the ends of streams, stalls this much later.
+const CROWD_MARGIN: Duration = Duration::from_millis(250);
 const YOUNG_DURATION: Duration = Duration::from_millis(1500);
-const YOUNG_MARGIN: Duration = Duration::from_millis(250);
 
 /// Tolerates a pause of 2 s, and ends within 5 s of a fault whose stall notice took 2 s to arrive.
 const TEARDOWN_TIMEOUT: Duration = Duration::from_millis(2800);
@@ -71,6 +72,8 @@ pub struct Prober {
     is_probe_due: bool,
     /// Only [`Self::request_idle_probe`] has caused the unanswered probes.
     is_idle_wait: bool,
+    /// The unanswered probes cover only the ends of streams.
+    is_ending_wait: bool,
     /// The last cell sent was bulk, so the peer notices if no more arrive.
     is_sending_bulk: bool,
     /// The probes that follow bulk cells, which may keep them queued for seconds.
@@ -107,6 +110,7 @@ impl Prober {
             blocked_since: None,
             is_probe_due: false,
             is_idle_wait: false,
+            is_ending_wait: false,
             is_sending_bulk: false,
             queued_probes: 0..0,
             sent_data_bytes: 0,
@@ -305,6 +309,10 @@ impl Prober {
             };
         self.blocked_since = None;
         self.is_idle_wait &= !content.needs_receipt;
+        if needs_probe && self.timed_probes.is_empty() {
+            self.is_ending_wait = content.needs_receipt;
+        }
+        self.is_ending_wait &= !content.is_urgent;
         self.sent_data_bytes += content.data_length as u64;
         if needs_probe && writer.append_message(&Message::Probe) {
             self.sent_probe_count += 1;
@@ -346,6 +354,7 @@ impl Prober {
         }
         self.answered_probe_count = probe_count;
         self.is_stalled &= self.has_stale_cells();
+        self.is_ending_wait &= probe_count < self.sent_probe_count;
         self.is_probe_due |= self.sent_probe_count < self.recovery_probe_number;
         let answered_count = self
             .timed_probes
@@ -481,7 +490,9 @@ impl Prober {
         let is_young = self
             .first_probe_at
             .is_none_or(|time| silent_since - time < YOUNG_DURATION);
-        let silent_since = silent_since + YOUNG_MARGIN * u32::from(is_young);
+        // A download's gap is timed by the same probe.
+        let is_ending = self.is_ending_wait && !self.is_receiving_bulk();
+        let silent_since = silent_since + CROWD_MARGIN * u32::from(is_young || is_ending);
         // Seconds of queue are on the client's own line, where a move only adds a round trip.
         let allowance = compute_delay_allowance(self.get_round_trip());
         Some(silent_since + self.round_trip.compute_timeout() + RECEIPT_DELAY + allowance / 8)

@@ -109,6 +109,23 @@ fn sender_of_a_low_rate_cell_notices_its_loss() {
 }
 
 #[test]
+fn end_of_a_stream_stalls_later_unless_data_waits_too() {
+    for (has_data, expected_ms) in [(false, 405), (true, 155)] {
+        let mut path = Path::new();
+        path.delay_ms = None;
+        let mut payload = [0; 64];
+        let mut writer = PayloadWriter::new(&mut payload);
+        path.ends[0].start_cell(&mut writer, path.now);
+        assert!(writer.append_message(&Message::Stream(StreamId(0), StreamMessage::End)));
+        path.ends[0].finish_cell(&mut writer, false, path.now);
+        if has_data {
+            path.send_cell(0, Some(false));
+        }
+        assert_eq!(path.find_stall(1000), Some((0, expected_ms)));
+    }
+}
+
+#[test]
 fn cell_that_cannot_be_written_is_a_stall() {
     let Path {
         ends: [mut prober, _],
