@@ -69,6 +69,13 @@ pub struct Usage {
     pub is_crowd: bool,
 }
 
+impl Usage {
+    /// Returns the bytes per second that circuits take of the uplink. A surge shows first as low-rate traffic.
+    pub fn get_used_rate(&self) -> u64 {
+        self.load.relayed_rate.max(self.load.interactive_rate)
+    }
+}
+
 /// Refusals of [`RefusalScope::Pace`] that follow each other closely.
 #[derive(Clone, Copy)]
 struct Burst {
@@ -179,7 +186,7 @@ impl Ledger {
                 let burst = self.get_burst(now).unwrap_or(Burst {
                     started_at: now,
                     refused_at: now,
-                    remaining_count: capacity.compute_known_flow_count(),
+                    remaining_count: capacity.compute_present_flow_count(),
                 });
                 self.burst = Some(Burst {
                     refused_at: now,

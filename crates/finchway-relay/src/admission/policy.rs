@@ -37,16 +37,19 @@ const STANDBY_RESERVE_PERCENT: usize = 10;
 /// The same for streams that move, because their old circuits count until they are torn down.
 const MOVE_RESERVE_PERCENT: usize = 50;
 
-/// On a full uplink, the circuits that are starting may exceed those of the previous second by this share of
-/// the capacity. Each causes about 10 kB of low-rate traffic, and bulk gives way only after a round trip or more.
-/// The share is divided by the cube of the uplink's use, so a node that is mostly idle admits any burst.
-const START_INCREASE_SHARE: f64 = 0.02;
+/// The low-rate traffic of a new circuit's first second: its build, a standby's, a spare's, and an exchange.
+const START_BYTES: u64 = 10_000;
+/// The share of the uplink that additional starts may take from bulk, which yields only after a round trip or more.
+const START_INCREASE_PERCENT: u64 = 6;
 /// A page that opens this many circuits waits at no node.
 const MIN_STARTING_COUNT: usize = 6;
 /// The limit on low-rate traffic in a lasting burst, whose latest circuits the measured load does not include yet.
 const BURST_LOW_RATE_PERCENT: u64 = 50;
-/// The same in a crowd, which would keep the load at that limit. Above this, chats queue behind each other.
-const CROWD_LOW_RATE_PERCENT: u64 = 35;
+/// The same in a crowd, with `START_BYTES` for each starting circuit. Half of a chat's bytes are
+/// overhead, so at 35% a full uplink lost over a fifth of its goodput.
+const CROWD_LOW_RATE_PERCENT: u64 = 28;
+/// Refusals at a lower use of the uplink make no crowd, because the next second admits many more.
+const MIN_BURST_USE_PERCENT: u64 = 25;
 
 /// A cell waits for about one event loop iteration to be read and for another to be written.
 const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(25);
@@ -156,7 +159,7 @@ pub enum RefusalScope {
     Slot,
     /// A stream lacks something that it needs in order to connect, and that pending connects release.
     Connect,
-    /// A burst of new users, and not only the requester, has to wait.
+    /// A burst of new users, and not only the requester, has to wait at a loaded node.
     Pace,
     Other,
 }
@@ -350,15 +353,14 @@ fn decide_readmission(capacity: &Capacity, usage: &Usage, role: HopRole) -> Resu
 }
 
 /// Returns how many new users' circuits may start within `START_DURATION`, if the node knows its rate.
-/// Bulk has already given way to the previous ones, so only the increase is limited.
+/// The measured load includes the previous ones, so only the increase needs free capacity.
 pub fn compute_start_limit(capacity: &Capacity, usage: &Usage) -> Option<usize> {
-    let used_rate = usage.load.relayed_rate.max(usage.load.interactive_rate);
-    let utilization = used_rate as f64 / capacity.get_known_rate()? as f64;
-    let share = match usage.is_crowd {
-        true => START_INCREASE_SHARE,
-        false => START_INCREASE_SHARE / utilization.min(1.0).powi(3),
+    let rate = capacity.get_present_rate()?;
+    let unused_rate = match usage.is_crowd {
+        true => 0,
+        false => rate.saturating_sub(usage.get_used_rate()),
     };
-    let increase = (capacity.compute_known_flow_count() as f64 * share) as usize;
+    let increase = ((unused_rate + rate / 100 * START_INCREASE_PERCENT) / START_BYTES) as usize;
     Some(MIN_STARTING_COUNT.max(increase.saturating_add(usage.previous_start_count)))
 }
 
@@ -366,36 +368,52 @@ pub fn compute_start_limit(capacity: &Capacity, usage: &Usage) -> Option<usize> 
 fn check_pace(capacity: &Capacity, usage: &Usage, class: RequestClass) -> Result<(), Refusal> {
     let (Some(role), Some(rate), Some(max_count)) = (
         class.get_paced_role(),
-        capacity.get_known_rate(),
+        capacity.get_present_rate(),
         compute_start_limit(capacity, usage),
     ) else {
         return Ok(());
     };
-    let reason = match capacity.uplink_rate {
-        // This starts a test, which may show that the line is much faster than its lower bound.
-        None if usage.burst_duration < MAX_BURST_DURATION => RefusalReason::UplinkTest,
-        _ if usage.is_crowd => RefusalReason::InteractiveLoad,
-        _ => RefusalReason::CircuitRate,
+    let reason = select_pace_reason(capacity, usage, rate);
+    let scope = match usage.get_used_rate() > rate / 100 * MIN_BURST_USE_PERCENT {
+        true => RefusalScope::Pace,
+        false => RefusalScope::Other,
     };
-    let max_percent = match usage.is_crowd {
-        true => Some(CROWD_LOW_RATE_PERCENT),
-        false => (usage.burst_duration >= START_DURATION).then_some(BURST_LOW_RATE_PERCENT),
+    let starting_rate = usage.starting_circuits.get_used_count() as u64 * START_BYTES;
+    let (max_percent, reserved_rate) = match usage.is_crowd {
+        true => (CROWD_LOW_RATE_PERCENT, starting_rate),
+        false if usage.burst_duration >= START_DURATION => (BURST_LOW_RATE_PERCENT, 0),
+        false => (MAX_LOW_RATE_PERCENT, 0),
     };
-    if max_percent.is_some_and(|percent| usage.load.interactive_rate > rate / 100 * percent) {
+    if usage.load.interactive_rate + reserved_rate > rate / 100 * max_percent {
         // A final refusal does not prolong a crowd, or a few clients could keep the lower limit for good.
         return Err(match reason.is_momentary() {
-            true => RefusalScope::Pace.to_refusal(reason),
+            true => scope.to_refusal(reason),
             false => reason.into(),
         });
     }
     let limit = Limit::new(max_count, RefusalReason::CircuitRate);
     if (usage.starting_circuits.ignore_holder().check_unit(limit)).is_err() {
-        return Err(RefusalScope::Pace.to_refusal(reason));
+        return Err(scope.to_refusal(reason));
     }
     if role == HopRole::Guard {
         (usage.starting_circuits.check_unit(limit)).map_err(|_| limit.reason)?;
     }
     Ok(())
+}
+
+/// Returns why a node that can send `rate` does not let a new user start.
+fn select_pace_reason(capacity: &Capacity, usage: &Usage, rate: u64) -> RefusalReason {
+    // A test may show that the line is much faster than its lower bound. That is unlikely if traffic
+    // has used most of that bound for seconds, and has not raised it.
+    let awaits_test = capacity.uplink_rate.is_none() && usage.burst_duration < MAX_BURST_DURATION;
+    let is_mostly_used = 2 * usage.load.relayed_rate > rate;
+    if usage.is_crowd && (is_mostly_used || !awaits_test) {
+        RefusalReason::InteractiveLoad
+    } else if awaits_test {
+        RefusalReason::UplinkTest
+    } else {
+        RefusalReason::CircuitRate
+    }
 }
 
 fn decide_stream(capacity: &Capacity, usage: &Usage) -> Result<(), Refusal> {

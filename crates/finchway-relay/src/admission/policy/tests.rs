@@ -26,6 +26,7 @@ impl Node {
             capacity: Capacity {
                 uplink_rate: None,
                 saturated_rate: None,
+                paced_rate: None,
                 proven_rate: None,
                 is_tested: false,
                 max_circuits: None,
@@ -78,10 +79,11 @@ impl Node {
         find_new_user_refusal(&self.capacity, &usage)
     }
 
-    /// Adds whole circuits until a request of `class` is refused, and returns their number.
+    /// Adds a whole circuit each second until a request of `class` is refused, and returns their number.
     fn fill_circuits(mut self, class: RequestClass) -> usize {
         while self.find_refusal(class).is_none() {
             self.add_leases(|ledger| &ledger.circuits, 1);
+            self.now += START_DURATION;
         }
         self.ledger.circuits.get_used_count()
     }
@@ -126,6 +128,7 @@ fn spares_leave_an_exit_room_for_over_twice_as_many_clients() {
             let pool = &node.ledger.circuits;
             (node.leases).extend(weights.map(|weight| pool.create_lease(None, weight)));
             client_count += 1;
+            node.now += START_DURATION;
         }
         client_count
     };
@@ -176,12 +179,12 @@ fn count_admissions(node: &mut Node, class: RequestClass) -> usize {
 }
 
 #[test]
-fn a_loaded_node_paces_only_new_users() {
+fn starts_of_new_users_take_the_unused_part_of_the_uplink() {
     let new_user = create_circuit_class(Normal, HopRole::Middle);
-    assert_eq!(count_admissions(&mut create_loaded_node(25), new_user), 500);
-    assert_eq!(count_admissions(&mut create_loaded_node(50), new_user), 160);
+    assert_eq!(count_admissions(&mut create_loaded_node(0), new_user), 379);
+    assert_eq!(count_admissions(&mut create_loaded_node(50), new_user), 200);
     let mut node = create_loaded_node(100);
-    assert_eq!(count_admissions(&mut node, new_user), 20);
+    assert_eq!(count_admissions(&mut node, new_user), 21);
     assert_eq!(node.find_refusal(new_user), Some(CircuitRate));
     for purpose in [Standby, Resume] {
         assert_eq!(node.find_circuit_refusal(purpose), None);
@@ -206,7 +209,7 @@ fn the_pace_of_a_full_uplink_grows_until_it_meets_a_steady_demand() {
         (0..50).filter(is_admitted).count()
     };
     let counts = [(); 6].map(|()| count_admissions_in_second());
-    assert!(counts[0] == 20 && counts[3..] == [50; 3], "{counts:?}");
+    assert!(counts[0] == 21 && counts[3..] == [50; 3], "{counts:?}");
 }
 
 #[test]
@@ -223,8 +226,70 @@ fn a_burst_with_more_refusals_than_the_capacity_is_a_crowd_at_once() {
 }
 
 #[test]
+fn a_burst_at_an_idle_node_is_no_crowd() {
+    let (mut node, new_user) = (
+        create_loaded_node(0),
+        create_circuit_class(Normal, HopRole::Middle),
+    );
+    (0..10).for_each(|_| _ = count_admissions(&mut node, new_user));
+    assert_eq!(node.find_refusal(new_user), Some(CircuitRate));
+    node.now += START_DURATION;
+    assert!(count_admissions(&mut node, new_user) > 0);
+}
+
+#[test]
+fn starting_circuits_of_a_crowd_count_toward_its_low_rate_limit() {
+    let (mut node, new_user) = (
+        create_loaded_node(100),
+        create_circuit_class(Normal, HopRole::Middle),
+    );
+    (0..3).for_each(|_| _ = count_admissions(&mut node, new_user));
+    node.now += 2 * START_DURATION;
+    node.set_interactive_rate(
+        10 * CROWD_LOW_RATE_PERCENT * UPLINK_RATE_PER_CIRCUIT - 3 * START_BYTES,
+    );
+    assert_eq!(count_admissions(&mut node, new_user), 4);
+}
+
+#[test]
+fn low_rate_load_near_the_paced_rate_defers_new_circuits_and_spares() {
+    for (paced_percent, low_rate_percent, is_admitted) in
+        [(100, 60, true), (100, 80, false), (10, 8, false)]
+    {
+        let mut node = create_loaded_node(0);
+        node.capacity.paced_rate = Some(10 * paced_percent * UPLINK_RATE_PER_CIRCUIT);
+        node.load.interactive_rate = 10 * low_rate_percent * UPLINK_RATE_PER_CIRCUIT;
+        let _spare = node.ledger.circuits.create_lease(None, TENTH_WEIGHT);
+        let role = HopRole::Middle;
+        for class in [
+            create_circuit_class(Normal, role),
+            RequestClass::Readmission { role },
+        ] {
+            assert_eq!(
+                admits_client(&mut node, None, class),
+                is_admitted,
+                "{class:?} at {low_rate_percent}%"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_crowd_gets_final_refusals_at_once_if_traffic_uses_most_of_a_lower_bound() {
+    let (mut node, new_user) = (
+        create_loaded_node(80),
+        create_circuit_class(Normal, HopRole::Middle),
+    );
+    (node.capacity.proven_rate, node.capacity.is_tested) = (node.capacity.uplink_rate.take(), true);
+    count_admissions(&mut node, new_user);
+    assert_eq!(node.find_refusal(new_user), Some(UplinkTest));
+    (0..2).for_each(|_| _ = count_admissions(&mut node, new_user));
+    assert_eq!(node.find_refusal(new_user), Some(InteractiveLoad));
+}
+
+#[test]
 fn a_tested_lower_bound_paces_new_users_and_is_final_only_after_a_test_has_had_time() {
-    let mut node = create_loaded_node(100);
+    let mut node = create_loaded_node(40);
     node.capacity.proven_rate = node.capacity.uplink_rate.take();
     let new_user = create_circuit_class(Normal, HopRole::Middle);
     assert_eq!(node.find_refusal(new_user), None);
@@ -234,7 +299,7 @@ fn a_tested_lower_bound_paces_new_users_and_is_final_only_after_a_test_has_had_t
         (0..3)
             .map(|_| count_admissions(&mut node, new_user))
             .sum::<usize>(),
-        19
+        163
     );
     assert_eq!(
         send_bursts(&mut node, MAX_BURST_DURATION / 2),
@@ -294,7 +359,7 @@ fn one_client_takes_not_all_starts_of_a_guard() {
         (node.ledger).record_decision(&node.capacity, &usage, class, decision, node.now);
         decision.is_ok()
     });
-    assert_eq!(admissions.count(), 17);
+    assert_eq!(admissions.count(), 18);
     assert_eq!(node.find_refusal(class), None);
 }
 
