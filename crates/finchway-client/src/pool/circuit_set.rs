@@ -145,7 +145,7 @@ impl CircuitSet {
         }
     }
 
-    /// Records that a circuit over `route` was torn down, or has a hop that is shutting down.
+    /// Records that a circuit over `route` was torn down.
     pub fn record_route_failure(&mut self, route: &Route, now: Instant) {
         if let Some(home_route) = &mut self.home_route {
             home_route.record_failure(route, now);
@@ -344,6 +344,10 @@ impl CircuitSet {
         let primary = self.primary.insert(circuits.remove(0));
         let home_route = (self.home_route)
             .get_or_insert_with(|| HomeRoute::new(primary.route.clone(), primary.round_trip));
+        // Whatever has made a circuit unusable, the streams that leave it try its route again.
+        for circuit in circuits.iter().filter(|circuit| circuit.is_obsolete) {
+            home_route.record_failure(&circuit.route, now);
+        }
         if primary.is_healthy() {
             home_route.record_primary(&primary.route, now);
         }

@@ -117,9 +117,6 @@ pub fn handle_event(state: &mut State, id: CircuitId, event: CircuitEvent) {
             (state.groups[group_id].circuits).record_round_trip(id, round_trip);
         }
         CircuitEvent::Draining { position } => {
-            state.groups[group_id]
-                .circuits
-                .record_route_failure(&route, now);
             let failure = ExtendFailure::Refused(RefusalReason::ShuttingDown);
             state
                 .policy

@@ -34,7 +34,7 @@ pub struct HomeRoute {
 enum HomeState {
     /// The streams use the route, or have left it although it works.
     Intact { returned_at: Option<Instant> },
-    /// A circuit over the route was torn down, had a hop that is shutting down, or stalled. A
+    /// A circuit over the route was torn down, became obsolete, or stalled. A
     /// route that has replaced another also starts in this state.
     Failed,
     /// As `Failed`, and the streams move as soon as a healthy circuit has the route.

@@ -5,9 +5,13 @@ use std::time::Duration;
 use finchway_protocol::{hop::HopRole, reason::TeardownReason};
 use finchway_transport::{CircuitHealth, StreamEvent};
 
-use super::simulation::{SILENT, STOPPED, Simulation};
+use super::{
+    network::{START_TIME, create_records},
+    simulation::{SILENT, STOPPED, Simulation},
+};
 use crate::{
     pool::event::{CircuitEvent, CircuitId, Event},
+    settings::PathSettings,
     status::CircuitState,
 };
 
@@ -224,6 +228,25 @@ fn transfer_returns_to_a_middle_that_its_path_has_replaced() {
         simulation.faults.clear();
         simulation.advance_time(10.0);
         assert_eq!(simulation.get_relays(0), relays);
+    }
+}
+
+#[test]
+fn transfer_returns_to_a_relay_once_it_is_listed_again() {
+    for role in [HopRole::Guard, HopRole::Middle] {
+        let records = create_records([2, 3, 1]);
+        let mut simulation = Simulation::start_with(&records, PathSettings::default());
+        simulation.open_stream(0);
+        simulation.send_stream_event(0, StreamEvent::SustainedBulk);
+        let (relays, relay) = (simulation.get_relays(0), simulation.get_relay(0, role));
+        let mut other_records = records.clone();
+        other_records.retain(|record| record.identity != relay);
+        simulation.set_view(&other_records, START_TIME);
+        simulation.advance_time(10.0);
+        assert!(simulation.list_circuits_through(relay).is_empty());
+        simulation.set_view(&records, START_TIME + 10);
+        simulation.advance_time(8.0);
+        assert_eq!(simulation.get_relays(0), relays, "{role:?}");
     }
 }
 
