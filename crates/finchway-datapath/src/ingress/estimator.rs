@@ -1,7 +1,8 @@
 //! Estimates the rate of a bottleneck before this node. While a queue stands, bytes arrive at exactly that rate.
 //!
 //! The limit rises until a queue appears, falls until the queue is gone, and restarts just below the
-//! rate that the queue has shown. Rates are in wire bytes per second, and times in seconds.
+//! rate that the queue has shown. Well below the rate that the bottleneck has recently carried, only a queue
+//! stops that rise. Elsewhere the input must follow it. Rates are in wire bytes per second, and times in seconds.
 
 use std::{
     cmp::Reverse,
@@ -31,9 +32,13 @@ const MAX_PROBE_GAIN: f64 = 1.4;
 const MAX_QUIET_DURATION: f64 = 15.0;
 
 /// A capacity below this fraction of the recent peak rate is a *dip*, which may end at any time. On a steady
-/// line, measurements vary by 10%.
-const DIP_FRACTION: f64 = 0.85;
-const PEAK_WINDOW: Duration = Duration::from_secs(15);
+/// line, measurements vary by up to 10%.
+const DIP_FRACTION: f64 = 0.9;
+pub(super) const PEAK_WINDOW: Duration = Duration::from_secs(15);
+
+/// Up to the end of a dip, a limit that the input does not follow rises by this fraction per second. A faster
+/// rise would overshoot a line that stays slow. See `journal/rising-limits.md`.
+const DIP_GROWTH: f64 = 0.1;
 
 #[derive(Debug)]
 pub(super) struct Estimator {
@@ -158,6 +163,11 @@ impl Estimator {
         }
     }
 
+    /// Records that the bottleneck has carried `rate` without a queue.
+    pub fn record_peak_rate(&mut self, rate: f64, now: Instant) {
+        self.peak_rate.record_sample(Reverse(rate), now);
+    }
+
     /// Takes the longest present `delay` of a link that carries much of the input.
     pub fn record_link_delay(&mut self, delay: f64) {
         if let Some(queue) = &mut self.queue {
@@ -195,7 +205,7 @@ impl Estimator {
         }
         let sustained_rate = self.arrivals.compute_sustained_rate();
         self.capacity = self.capacity.max(sustained_rate);
-        self.peak_rate.record_sample(Reverse(sustained_rate), now);
+        self.record_peak_rate(sustained_rate, now);
         match self.probe {
             Some(probe) => self.probe_limit(probe, rate, elapsed),
             None => self.search_limit(elapsed),
@@ -245,9 +255,10 @@ impl Estimator {
         }
     }
 
-    fn is_in_dip(&self) -> bool {
+    /// Returns the rate below which the bottleneck is in a dip.
+    fn compute_dip_rate(&self) -> f64 {
         (self.peak_rate.get_minimum(self.updated_at))
-            .is_some_and(|Reverse(peak_rate)| self.capacity < DIP_FRACTION * peak_rate)
+            .map_or(0.0, |Reverse(peak_rate)| DIP_FRACTION * peak_rate)
     }
 
     fn is_rise_useful(&self) -> bool {
@@ -255,17 +266,20 @@ impl Estimator {
     }
 
     fn probe_limit(&mut self, probe: RateProbe, rate: f64, elapsed: f64) {
+        let dip_rate = self.compute_dip_rate();
+        let is_in_dip = self.capacity < dip_rate;
         let time_constant =
-            probe.compute_time_constant(self.capacity, self.is_rise_useful(), self.is_in_dip());
+            probe.compute_time_constant(self.capacity, self.is_rise_useful(), is_in_dip);
         let used_rate = if self.is_limiting {
             rate.max(self.limit)
         } else {
             rate + self.source_count as f64 * CELL_BYTES
         };
-        let slope = probe.compute_slope(self.limit, used_rate, time_constant);
-        if self.is_probing() || rate < SATURATED_FRACTION * self.limit {
-            self.quiet_duration += elapsed / time_constant;
+        let mut slope = probe.compute_slope(self.limit, used_rate, time_constant);
+        if slope < 0.0 && self.limit < dip_rate {
+            slope = DIP_GROWTH * self.limit;
         }
+        self.quiet_duration += elapsed / time_constant;
         let has_levelled_off = slope < 0.0 && subtract_margin(rate) < self.capacity;
         if has_levelled_off && probe.is_exceeded_by(self.capacity / MAX_PROBE_GAIN) {
             self.probe = None;
@@ -328,7 +342,7 @@ mod tests {
     fn a_harmful_queue_defers_no_probe_in_a_dip() {
         let [steady_seconds, dip_seconds] = [200e3, 2e6].map(|peak_rate| {
             let mut estimator = Estimator::new(0.0, Instant::now());
-            (estimator.peak_rate).record_sample(Reverse(peak_rate), estimator.updated_at);
+            estimator.record_peak_rate(peak_rate, estimator.updated_at);
             let probe = RateProbe::new(200e3).restart_probe(200e3, 200e3, 0.3);
             measure_rise(estimator, probe, 1.0).unwrap()
         });
@@ -336,6 +350,26 @@ mod tests {
             steady_seconds > 10.0 && dip_seconds < 3.0,
             "{steady_seconds} and {dip_seconds} s"
         );
+    }
+
+    #[test]
+    fn a_limit_returns_to_the_peak_rate_although_senders_leave_part_of_it_unused() {
+        for probe in [RateProbe::new(200e3), RateProbe::from_policer(200e3)] {
+            let mut estimator = Estimator::new(0.0, Instant::now());
+            estimator.record_peak_rate(2.5e6, estimator.updated_at);
+            let seconds = measure_rise(estimator, probe, 0.7);
+            assert!(seconds.is_some_and(|seconds| seconds < 25.0), "{seconds:?}");
+        }
+    }
+
+    #[test]
+    fn a_slow_uplink_does_not_slow_the_probe_of_a_line_that_has_become_faster() {
+        let estimator = Estimator {
+            uplink_capacity: 200e3,
+            ..Estimator::new(0.0, Instant::now())
+        };
+        let seconds = measure_rise(estimator, RateProbe::new(200e3), 1.0);
+        assert!(seconds.is_some_and(|seconds| seconds < 6.0), "{seconds:?}");
     }
 
     #[test]

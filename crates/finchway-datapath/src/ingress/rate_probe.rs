@@ -104,15 +104,17 @@ impl RateProbe {
     }
 
     /// The line has carried `capacity` since the measurement. Unless `is_useful`, more would gain little.
-    /// Measurements that agree justify no slow probe if they are far below a recent rate, which is `is_in_dip`.
+    /// No measurement justifies a slow probe once `capacity` has refuted it, or if it is far below a recent rate,
+    /// which is `is_in_dip`.
     pub fn compute_time_constant(&self, capacity: f64, is_useful: bool, is_in_dip: bool) -> f64 {
-        if self.is_policed && capacity < MAX_POLICED_GAIN * self.measured_capacity {
-            return self.time_constant;
-        }
-        let time_constant = match (is_useful, is_in_dip || self.is_exceeded_by(capacity)) {
-            (false, _) => self.time_constant.max(MAX_TIME_CONSTANT / 2.0),
-            (true, false) => self.time_constant,
-            (true, true) => RESPONSE_TIME,
+        let is_refuted = match self.is_policed {
+            true => capacity >= MAX_POLICED_GAIN * self.measured_capacity,
+            false => self.is_exceeded_by(capacity),
+        };
+        let time_constant = match (is_in_dip || is_refuted, is_useful) {
+            (true, _) => RESPONSE_TIME,
+            (false, true) => self.time_constant,
+            (false, false) => self.time_constant.max(MAX_TIME_CONSTANT / 2.0),
         };
         time_constant + RESPONSE_BYTES / self.measured_capacity
     }

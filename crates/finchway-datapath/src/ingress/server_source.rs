@@ -22,7 +22,7 @@ impl ServerSource {
         Self {
             meter: SourceMeter::new(now),
             delay: ServerDelayMeter::new(now),
-            limit: SourceLimit::default(),
+            limit: SourceLimit::new(now),
             policer: PolicerDetector::new(now),
         }
     }
