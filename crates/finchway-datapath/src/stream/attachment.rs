@@ -33,7 +33,7 @@ pub(crate) struct Attachment {
     /// The offset of the next data that this circuit delivers.
     pub input_offset: u64,
     pub initial_input_offset: u64,
-    /// The stream has come from a circuit of its own whose bulk input was timely.
+    /// The stream has come from a circuit of its own that delivered bulk and had not stalled.
     pub is_voluntary: bool,
     /// The final acknowledgement precedes this end's `End`, whose own acknowledgement thus confirms it.
     pub has_acknowledged_before_end: bool,

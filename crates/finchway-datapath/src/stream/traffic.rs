@@ -52,6 +52,8 @@ pub(crate) struct StreamTraffic {
     received_at: Instant,
     /// [`StreamEvent::Blocked`] is in effect for the current attachment.
     is_blocked: bool,
+    /// During a move: the [`Attachment::is_voluntary`](super::attachment::Attachment) of the next attachment.
+    pub is_move_voluntary: bool,
     /// During a move from a circuit of its own whose bulk input was timely: the gaps of that input.
     pub previous_gaps: Option<Box<BulkGaps>>,
 }
@@ -79,6 +81,7 @@ impl StreamTraffic {
             expects_data: false,
             received_at: now,
             is_blocked: false,
+            is_move_voluntary: false,
             previous_gaps: None,
         }
     }

@@ -186,20 +186,32 @@ fn download_keeps_moving_on_a_slow_circuit_to_which_it_moves_or_returns() {
 }
 
 #[test]
-fn unconfirmed_download_takes_one_cell_from_a_late_circuit_and_all_from_a_timely_one() {
-    for (pause, expected_range) in [(2 * SECOND, 1..=2048), (Duration::ZERO, 4096..=usize::MAX)] {
+fn unconfirmed_download_takes_one_cell_from_a_stalled_circuit_and_all_from_any_other() {
+    let mut stall_count = 0;
+    // Some of these pauses exceed the tolerated gap, and end before the probe's timeout.
+    for pause in (0..=20).map(|index| index * SECOND / 10) {
         let mut case = start_download_with_slow_first_circuit(0);
         run_in_steps(&mut case, 5 * SECOND);
         case.network.nodes[MIDDLE].is_paused = true;
         run_in_steps(&mut case, pause);
+        let is_stalled = case.client.circuits[0].health == CircuitHealth::Stalled;
+        stall_count += u32::from(is_stalled);
         case.network.nodes[EXIT].is_paused = true;
         move_stream(&mut case);
         case.network.nodes[MIDDLE].is_paused = false;
         let read_bytes = get_application(&mut case).read_bytes;
         run_in_steps(&mut case, SECOND);
         let byte_count = get_application(&mut case).read_bytes - read_bytes;
-        assert!(expected_range.contains(&byte_count), "{byte_count}");
+        let expected_range = match is_stalled {
+            true => 1..=2048,
+            false => 4096..=usize::MAX,
+        };
+        assert!(
+            expected_range.contains(&byte_count),
+            "{byte_count} bytes after a pause of {pause:?}"
+        );
     }
+    assert!((1..20).contains(&stall_count), "{stall_count} stalls");
 }
 
 #[test]

@@ -23,11 +23,15 @@ impl Sessions {
         forwarder: &mut Forwarder,
         context: &mut Context,
     ) {
-        self.streams[key].traffic.previous_gaps = (self.detach_stream(key, forwarder, context))
+        let prober = (self.detach_stream(key, forwarder, context))
             .and_then(|attachment| forwarder.get_multiplexer(attachment.channel))
             .filter(|multiplexer| multiplexer.streams.is_empty())
-            .and_then(|multiplexer| multiplexer.monitor.prober.get_timely_gaps(context.now))
-            .map(Box::new);
+            .map(|multiplexer| &multiplexer.monitor.prober);
+        let traffic = &mut self.streams[key].traffic;
+        traffic.is_move_voluntary =
+            prober.is_some_and(|prober| prober.is_receiving_bulk() && !prober.is_stalled());
+        traffic.previous_gaps =
+            prober.and_then(|prober| prober.get_timely_gaps(context.now).map(Box::new));
         if circuit.worker == context.index {
             return self.complete_transfer(key, circuit.key, arrival, forwarder, context);
         }
@@ -77,7 +81,7 @@ impl Sessions {
         let (channel, id) = (attachment.channel, attachment.id);
         let (is_transfer, now) = (self.streams[key].traffic.is_transfer(), context.now);
         let previous_gaps = (self.streams[key].traffic.previous_gaps.take()).map(|gaps| *gaps);
-        attachment.is_voluntary = previous_gaps.is_some();
+        attachment.is_voluntary = std::mem::take(&mut self.streams[key].traffic.is_move_voluntary);
         let multiplexer = forwarder
             .get_multiplexer(channel)
             .expect("the circuit ends here");
