@@ -57,6 +57,8 @@ pub struct Circuit {
     /// When the circuit was last the primary. Relays may count it in full if it ever was.
     active_at: Option<Instant>,
     pub built_at: Instant,
+    /// The three handshakes take about two round trips.
+    pub build_duration: Duration,
     /// When the current stall began.
     stalled_at: Option<Instant>,
 }
@@ -326,9 +328,7 @@ impl CircuitSet {
                 if circuits[0].get_rank() < previous.get_rank() {
                     self.move_limit.charge_tokens(1.0, now);
                 }
-                // A new circuit has no round-trip sample yet.
-                let round_trip = circuits.iter().find_map(|circuit| circuit.round_trip);
-                self.brief_stall_deadline = now + MOVE_MARGIN + 2 * round_trip.unwrap_or_default();
+                self.brief_stall_deadline = now + circuits[0].compute_move_timeout(previous);
                 self.move_deadline = Some(self.brief_stall_deadline);
             } else if let [primary, standby, ..] = &mut circuits[..]
                 && self
@@ -436,6 +436,7 @@ impl Circuit {
             was_slow: false,
             active_at: None,
             built_at: now,
+            build_duration: Duration::ZERO,
             stalled_at: None,
         }
     }
@@ -467,6 +468,13 @@ impl Circuit {
             stream_count,
             age_seconds: (now - self.built_at).as_secs(),
         }
+    }
+
+    /// Returns the time within which the far end confirms a move here from `previous`. A circuit that is new,
+    /// or has carried only bulk, has no round-trip sample.
+    fn compute_move_timeout(&self, previous: &Self) -> Duration {
+        let estimate = (2 * previous.round_trip.unwrap_or_default()).max(self.build_duration);
+        MOVE_MARGIN + self.round_trip.map_or(estimate, |sample| 2 * sample)
     }
 
     fn has_detour(&self) -> bool {

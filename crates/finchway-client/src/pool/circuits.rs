@@ -216,6 +216,7 @@ fn handle_built(
     let now = state.now;
     // A late success is no evidence in a guard's favour.
     let build = state.groups[group_id].builds.find_build(id);
+    let started_at = build.as_ref().map_or(now, |build| build.started_at);
     let timely_start = (build.as_ref())
         .filter(|build| build.stalled_step.is_none())
         .map(|build| build.started_at);
@@ -235,7 +236,8 @@ fn handle_built(
         }
     }
     let is_obsolete = state.policy.is_route_obsolete(&route);
-    let circuit = Circuit::new(id, route, is_obsolete, now);
+    let mut circuit = Circuit::new(id, route, is_obsolete, now);
+    circuit.build_duration = now - started_at;
     for build in state.groups[group_id].builds.record_success(id, now) {
         let is_overdue = build.is_middle_overdue();
         let has_middle = build.has_hop(HopRole::Middle);

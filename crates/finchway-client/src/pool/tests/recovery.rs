@@ -301,6 +301,7 @@ fn only_a_transfer_returns_after_a_stall_and_only_after_a_brief_one() {
 fn start_return() -> (Simulation, Option<CircuitId>) {
     let mut simulation = start_with_stream();
     simulation.send_stream_event(0, StreamEvent::SustainedBulk);
+    simulation.send_circuit_event(0, CircuitEvent::RoundTrip(Duration::from_millis(25)));
     stall_circuit(&mut simulation, 1.0);
     let previous_id = simulation.streams[0].circuit_id;
     while simulation.streams[0].circuit_id == previous_id {
@@ -319,6 +320,25 @@ fn unconfirmed_return_is_reversed_and_repeated() {
     simulation.answers_opens = true;
     simulation.advance_time(4.0);
     assert_eq!(simulation.streams[0].circuit_id, home_id);
+}
+
+#[test]
+fn return_between_circuits_without_round_trip_samples_waits_as_long_as_the_build_took() {
+    let mut simulation = start_with_stream();
+    simulation.send_stream_event(0, StreamEvent::SustainedBulk);
+    let relays = simulation.get_relays(0);
+    simulation.fail_node(simulation.get_relay(0, HopRole::Middle), STOPPED);
+    simulation.advance_time(1.0);
+    simulation.faults.clear();
+    simulation.min_handshake_duration = Duration::from_millis(150);
+    simulation.answers_opens = false;
+    while simulation.get_relays(0) != relays {
+        simulation.advance_time(0.05);
+    }
+    simulation.advance_time(0.4);
+    assert_eq!(simulation.get_relays(0), relays);
+    simulation.advance_time(0.4);
+    assert_ne!(simulation.get_relays(0), relays);
 }
 
 #[test]
