@@ -59,6 +59,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [moving-transfers](moving-transfers.md): Bounding the stale and duplicate cells of a move.
 - [shared-circuits](shared-circuits.md): Streams behind a new download's queue.
 - [stall-notices](stall-notices.md): Late and false teardowns under repeated faults.
+- [correlated-failures](correlated-failures.md): A third circuit in time, when the standby has failed with its primary.
 - [standbys](standbys.md): Ready standby circuits against building on demand.
 - [stream-resume](stream-resume.md): Exactly-once delivery across circuits.
 - [stream-ends](stream-ends.md): The rules by which a stream ends.

@@ -32,6 +32,7 @@ mod stream_table;
 mod streams;
 #[cfg(test)]
 pub mod tests;
+mod third_circuit;
 mod timers;
 
 pub use self::{

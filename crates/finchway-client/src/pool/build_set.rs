@@ -12,8 +12,8 @@ use crate::{
     route::{Route, Step},
 };
 
-/// As many as two guards and three middles have links.
-const MAX_RACING_BUILD_COUNT: usize = 6;
+/// Two races for a third circuit: one over the path's middles, and one over those that replace them.
+const MAX_RACING_BUILD_COUNT: usize = 8;
 /// A relay can force a rebuild, and each one shows the guard a pattern of handshakes.
 const CIRCUIT_BURST_SIZE: f64 = 16.0;
 const CIRCUITS_PER_SECOND: f64 = 1.0;
@@ -74,7 +74,11 @@ impl BuildSet {
 
     /// Returns whether another build may start, which would race the overdue ones.
     pub fn accepts_build(&self) -> bool {
-        self.builds.len() < MAX_RACING_BUILD_COUNT && !self.has_timely_build()
+        self.count_free_slots() > 0 && !self.has_timely_build()
+    }
+
+    pub fn count_free_slots(&self) -> usize {
+        MAX_RACING_BUILD_COUNT.saturating_sub(self.builds.len())
     }
 
     pub fn has_succeeded(&self) -> bool {

@@ -19,12 +19,15 @@ use crate::{
     backoff::add_jitter,
     error::StreamError,
     policy::{LinkState, RouteSelection},
-    route::{FarEnd, Route, Step},
+    route::{FarEnd, Route},
 };
 
 /// How often a group without a route looks for one, besides after each change of the network.
 const ROUTE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const STANDBY_RETRY_INTERVAL: Duration = Duration::from_secs(20);
+
+/// Two guards and three middles form six routes, of which the stalled circuits have two.
+const MAX_RACING_ROUTE_COUNT: usize = 4;
 
 /// A group draws its first detour when its exit has been unreachable for this long.
 const DETOUR_DELAY: Duration = Duration::from_secs(25);
@@ -184,8 +187,7 @@ fn plan_build(state: &mut State, id: GroupId, priority: Priority) {
     } = select_route(state, id, priority);
     state.groups[id].builds.set_blocking_error(blocking_error);
     if let Some(route) = route {
-        let second_route = select_second_route(state, id, &route, priority);
-        for route in [route].into_iter().chain(second_route) {
+        for route in select_racing_routes(state, id, route, priority) {
             start_build(state, id, route, priority);
         }
     } else {
@@ -209,26 +211,35 @@ fn plan_build(state: &mut State, id: GroupId, priority: Priority) {
     }
 }
 
-/// When both circuits have stalled, either guard may be one of two failed relays. So the first
-/// attempt, over `route`, races one through another guard and another middle.
-fn select_second_route(
+/// Returns `first_route`, and for a third circuit the routes that race it. Any guard or middle may be among
+/// the failed relays, and each attempt through one would cost a handshake's timeout.
+fn select_racing_routes(
     state: &mut State,
     id: GroupId,
-    route: &Route,
+    first_route: Route,
     priority: Priority,
-) -> Option<Route> {
-    let (group, now) = (&state.groups[id], state.now);
-    if !group.circuits.has_two_stalls() || !group.builds.is_empty() {
-        return None;
+) -> Vec<Route> {
+    let (group, now) = (&mut state.groups[id], state.now);
+    let mut routes = vec![first_route];
+    if priority == Priority::Standby || !group.circuits.start_third_circuit(now) {
+        return routes;
     }
     let mut request = group.create_route_request(priority, LOW_PRIORITY_PROBE_DELAY, now);
-    let middle_steps = group.circuits.iter().map(|circuit| Step {
-        from: Some(circuit.route.get_relay(HopRole::Guard).identity),
-        ..route.get_step_to(HopRole::Middle)
-    });
-    request.stalled_steps = Vec::from_iter(middle_steps.chain([route.get_step_to(HopRole::Guard)]));
-    let selection = (state.policy).select_route(&mut state.paths[group.path_id], &request, now);
-    (selection.route).filter(|_| selection.blocking_error.is_none())
+    while routes.len() < group.builds.count_free_slots().min(MAX_RACING_ROUTE_COUNT) {
+        let middle_step = routes
+            .last()
+            .map(|route| route.get_step_to(HopRole::Middle));
+        request.stalled_steps.extend(middle_step);
+        let selection = (state.policy).select_route(&mut state.paths[group.path_id], &request, now);
+        match selection
+            .route
+            .filter(|_| selection.blocking_error.is_none())
+        {
+            Some(route) => routes.push(route),
+            None => break,
+        }
+    }
+    routes
 }
 
 /// No standby is disjoint from a primary whose middle is the other guard. So its streams move to the

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use finchway_scheduler::TokenBucket;
 use finchway_transport::CircuitHealth;
 
-use super::{event::CircuitId, group::GroupKind, home_route::HomeRoute};
+use super::{
+    event::CircuitId, group::GroupKind, home_route::HomeRoute, third_circuit::ThirdCircuitLimit,
+};
 use crate::{
     policy::Path,
     route::Route,
@@ -25,10 +27,6 @@ const MOVES_PER_SECOND: f64 = 0.5;
 const MIN_GAIN: Duration = Duration::from_millis(5);
 const MIN_GAIN_DIVISOR: u32 = 20;
 const MOVE_MARGIN: Duration = Duration::from_millis(100);
-/// When two disjoint circuits stall, two relays have failed or an end is congested. A third circuit
-/// helps only in the first case, so both stalls must last this long, and it is built at most this often.
-const THIRD_CIRCUIT_DELAY: Duration = Duration::from_millis(150);
-const THIRD_CIRCUIT_INTERVAL: Duration = Duration::from_secs(30);
 
 pub struct CircuitSet {
     primary: Option<Circuit>,
@@ -40,7 +38,7 @@ pub struct CircuitSet {
     brief_stall_deadline: Instant,
     /// Streams leave no open circuit before this time.
     move_time: Instant,
-    next_third_circuit_time: Instant,
+    third_circuit: ThirdCircuitLimit,
     has_had_standby: bool,
     home_route: Option<HomeRoute>,
 }
@@ -59,7 +57,7 @@ pub struct Circuit {
     pub built_at: Instant,
     /// The three handshakes take about two round trips.
     pub build_duration: Duration,
-    /// When the current stall began.
+    /// When the circuit became overdue or stalled.
     stalled_at: Option<Instant>,
 }
 
@@ -81,7 +79,7 @@ impl CircuitSet {
             move_deadline: None,
             brief_stall_deadline: now,
             move_time: now,
-            next_third_circuit_time: now,
+            third_circuit: ThirdCircuitLimit::new(now),
             has_had_standby: false,
             home_route: None,
         }
@@ -104,8 +102,27 @@ impl CircuitSet {
         self.primary.as_ref().is_some_and(Circuit::is_healthy)
     }
 
-    pub fn has_stalled_primary(&self) -> bool {
-        (self.primary.iter()).any(|primary| primary.stalled_at.is_some() && !primary.is_obsolete)
+    /// Returns whether the streams wait because of a stall, and not of a teardown or a shutdown.
+    pub fn has_stalled_streams(&self) -> bool {
+        self.find_unresolved_stall().is_some()
+            || (self.primary.iter())
+                .any(|primary| primary.stalled_at.is_some() && !primary.is_obsolete)
+    }
+
+    /// Returns whether the streams have a circuit that is known to work.
+    pub fn has_working_primary(&self) -> bool {
+        self.has_healthy_primary() && self.find_unresolved_stall().is_none()
+    }
+
+    /// Returns the circuit whose stall the streams are waiting out, while the other one has neither
+    /// answered a probe nor confirmed their move.
+    fn find_unresolved_stall(&self) -> Option<&Circuit> {
+        let (primary, standby) = (self.primary.as_ref()?, self.standby.as_ref()?);
+        if primary.health == CircuitHealth::Overdue {
+            return Some(primary);
+        }
+        (self.move_deadline.is_some() && standby.health == CircuitHealth::Stalled)
+            .then_some(standby)
     }
 
     pub fn has_two_stalls(&self) -> bool {
@@ -123,21 +140,40 @@ impl CircuitSet {
             .map(|primary| HomeRoute::new(primary.route.clone(), primary.round_trip));
     }
 
-    /// Returns the earliest time for another build, if the set has two circuits that share only
-    /// `min_shared_count` relays and are not obsolete.
+    /// Returns the earliest time for another build for the streams, or `None` if nothing delays it. Two
+    /// circuits are disjoint if they share only `min_shared_count` relays.
     pub fn get_third_circuit_time(&self, min_shared_count: usize) -> Option<Instant> {
+        let hedge_time = self.find_unresolved_stall().and_then(|circuit| {
+            let round_trip = circuit.round_trip.unwrap_or(circuit.build_duration / 2);
+            let time = (self.third_circuit).compute_hedge_time(circuit.stalled_at?, round_trip);
+            // Streams that have used up their moves could not take a third circuit.
+            Some(self.move_limit.compute_ready_time(1.0, time))
+        });
+        if self.has_healthy_primary() && !self.has_two_stalls() {
+            return hedge_time;
+        }
         if self.count_shared_relays()? != min_shared_count
             || self.iter().any(|circuit| circuit.is_obsolete)
         {
             return None;
         }
         let stall_time = self.iter().filter_map(|circuit| circuit.stalled_at).max()?;
-        // A healthy standby takes the streams within the limit on moves.
-        let delay = match self.iter().any(Circuit::is_healthy) {
-            true => THIRD_CIRCUIT_INTERVAL,
-            false => THIRD_CIRCUIT_DELAY,
-        };
-        Some(self.next_third_circuit_time.max(stall_time + delay))
+        let time = (self.third_circuit).compute_build_time(stall_time, self.has_two_stalls());
+        Some(hedge_time.map_or(time, |hedge_time| hedge_time.min(time)))
+    }
+
+    /// Returns whether builds for the streams that start at `now` are for a third circuit.
+    pub fn start_third_circuit(&mut self, now: Instant) -> bool {
+        let is_hedge = self.find_unresolved_stall().is_some() && !self.has_two_stalls();
+        if is_hedge {
+            self.third_circuit.start_hedge(now);
+        }
+        is_hedge || self.has_two_stalls()
+    }
+
+    /// Returns whether a hedge was running, and has become unnecessary.
+    pub fn take_needless_hedge(&mut self) -> bool {
+        self.has_working_primary() && self.third_circuit.end_hedge()
     }
 
     /// Keeps the streams on their circuit for `delay`, unless an earlier delay is still running.
@@ -254,13 +290,13 @@ impl CircuitSet {
             if let Some(home_route) = &mut self.home_route {
                 match (health, circuit.stalled_at) {
                     (CircuitHealth::Stalled, _) => home_route.record_failure(&circuit.route, now),
+                    (CircuitHealth::Overdue, _) | (_, None) => {}
                     (_, Some(time)) => home_route.record_stall_end(&circuit.route, now - time),
-                    (_, None) => {}
                 }
             }
             circuit.health = health;
-            circuit.stalled_at =
-                (health == CircuitHealth::Stalled).then(|| circuit.stalled_at.unwrap_or(now));
+            circuit.stalled_at = matches!(health, CircuitHealth::Overdue | CircuitHealth::Stalled)
+                .then(|| circuit.stalled_at.unwrap_or(now));
             circuit.was_slow &= !may_return;
             circuit.was_slow |= health == CircuitHealth::Slow && !is_primary;
         }
@@ -296,8 +332,12 @@ impl CircuitSet {
             primary.active_at = Some(now);
         }
         let previous_id = self.primary.as_ref().map(|primary| primary.id);
-        if new_circuit.is_some() && self.has_two_stalls() {
-            self.next_third_circuit_time = now + THIRD_CIRCUIT_INTERVAL;
+        if new_circuit.is_some() {
+            self.third_circuit.end_hedge();
+            if self.has_two_stalls() {
+                self.third_circuit.record_circuit(now);
+            }
+            self.stall_overdue_circuits(now);
         }
         let circuits = [self.primary.take(), self.standby.take(), new_circuit];
         let mut circuits: Vec<_> = circuits.into_iter().flatten().collect();
@@ -367,6 +407,19 @@ impl CircuitSet {
             self.has_had_standby = true;
         }
         circuits
+    }
+
+    /// A new circuit has answered where the standby of an overdue primary has not. So both rank below it.
+    fn stall_overdue_circuits(&mut self, now: Instant) {
+        let primary = self.primary.as_mut();
+        if let Some(primary) = primary.filter(|primary| primary.health == CircuitHealth::Overdue) {
+            primary.health = CircuitHealth::Stalled;
+            let route = primary.route.clone();
+            self.record_route_failure(&route, now);
+            self.standby
+                .iter_mut()
+                .for_each(|standby| standby.is_obsolete = true);
+        }
     }
 
     /// Returns when the streams may move, if only the rate limit keeps them from a better circuit.

@@ -260,7 +260,7 @@ fn handle_built(
 }
 
 fn handle_health(state: &mut State, group_id: GroupId, id: CircuitId, health: CircuitHealth) {
-    if health == CircuitHealth::Stalled {
+    if matches!(health, CircuitHealth::Overdue | CircuitHealth::Stalled) {
         // A relay that is draining or full admits only a resume.
         let priority = match state.has_opened_stream(group_id) {
             true => Priority::Resume,
@@ -285,6 +285,29 @@ fn remove_failed_circuit(state: &mut State, group_id: GroupId, id: CircuitId, ro
     update_group(state, group_id, None);
 }
 
+/// Records that the far end has confirmed a stream's open or move.
+pub fn confirm_move(state: &mut State, id: GroupId) {
+    let circuits = &mut state.groups[id].circuits;
+    let was_working = circuits.has_working_primary();
+    circuits.confirm_move();
+    if !was_working {
+        end_repair(state, id);
+        state.request_build(id);
+    }
+}
+
+/// Does nothing unless the group's streams have a circuit that works.
+fn end_repair(state: &mut State, id: GroupId) {
+    let group = &mut state.groups[id];
+    if group.circuits.has_working_primary() {
+        // A detached stream says whether it is active, and then raises the priority.
+        group.priority = Priority::IdleResume;
+    }
+    if group.circuits.take_needless_hedge() {
+        state.cancel_builds(id);
+    }
+}
+
 /// Puts the group's streams on its best circuit, and requests the circuit that it then lacks.
 pub fn update_group(state: &mut State, id: GroupId, new_circuit: Option<Circuit>) {
     let (group, now) = (&mut state.groups[id], state.now);
@@ -295,10 +318,8 @@ pub fn update_group(state: &mut State, id: GroupId, new_circuit: Option<Circuit>
         // A draining relay waits for these circuits, and no replacement may be possible until it restarts.
         surplus_circuits.extend(group.circuits.take_obsolete());
     }
-    if group.circuits.has_healthy_primary() {
-        // A detached stream says whether it is active, and then raises the priority.
-        group.priority = Priority::IdleResume;
-    }
+    end_repair(state, id);
+    let group = &mut state.groups[id];
     let is_unused = !group.has_streams()
         && group.kind != GroupKind::Spare
         && group.builds.is_empty()

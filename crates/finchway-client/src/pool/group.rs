@@ -176,11 +176,9 @@ impl Group {
             return None;
         }
         let (circuits, min_shared_count) = (&self.circuits, Some(self.get_min_shared_count()));
-        match (self.has_streams(), circuits.has_healthy_primary()) {
-            (false, is_healthy) => {
-                (self.kind == GroupKind::Spare && !is_healthy).then_some(Priority::Spare)
-            }
-
+        match (self.has_streams(), circuits.has_working_primary()) {
+            (false, _) => (self.kind == GroupKind::Spare && !circuits.has_healthy_primary())
+                .then_some(Priority::Spare),
             (true, false) => Some(self.priority),
             (true, true) => (circuits.get_max_shared_count(None) >= min_shared_count)
                 .then_some(Priority::Standby),
@@ -213,7 +211,7 @@ impl Group {
             Priority::Standby => self.circuits.has_had_standby().then_some(Repair::Reserve),
             _ => self
                 .circuits
-                .has_stalled_primary()
+                .has_stalled_streams()
                 .then_some(Repair::Stream),
         }
     }

@@ -5,6 +5,7 @@ use finchway_transport::StreamEvent;
 
 use super::{
     build_queue::Priority,
+    circuits,
     event::{Effect, IsolationKey, StreamId},
     fallback,
     group::{GroupId, GroupKind},
@@ -124,8 +125,8 @@ fn handle_opened(state: &mut State, id: StreamId) {
     let Some(group_id) = stream.group_id else {
         return;
     };
+    circuits::confirm_move(state, group_id);
     let group = &mut state.groups[group_id];
-    group.circuits.confirm_move();
     if group.circuits.get_primary().is_none() && group.get_stream_count() == 1 {
         // The stream has a fallback circuit, so its own may not take a relay's reserve for moves.
         group.priority = Priority::Open;

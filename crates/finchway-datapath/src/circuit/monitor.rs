@@ -23,8 +23,9 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// After a pause of this process, the receipt may still be unread when its deadline is first checked.
 const TEARDOWN_CHECK_DELAY: Duration = Duration::from_millis(20);
 
-/// A transfer's standby is probed this long before the stall, when the receipt is already late.
-const VERIFICATION_LEAD: Duration = Duration::from_millis(60);
+/// A transfer's standby is probed three quarters of a round trip before the stall, and at least this
+/// long, so that its answer arrives about then.
+const MIN_VERIFICATION_LEAD: Duration = Duration::from_millis(60);
 
 /// How long the standby's answer permits a transfer to move.
 const VERIFICATION_LIFETIME: Duration = Duration::from_millis(250);
@@ -41,6 +42,9 @@ const NOTICE_PROBE_SPREAD: Duration = Duration::from_secs(1);
 /// the teardown's timeout, this tolerates a pause of 2 s just before one, and stays below 5 s.
 const PEER_PROBE_GAP: Duration = NOTICE_PROBE_INTERVAL.saturating_sub(Duration::from_millis(150));
 
+/// Until this age, data without a reply counts as a request whose answer a fault may have lost.
+const MAX_REQUEST_AGE: Duration = Duration::from_secs(2);
+
 /// By this age of a handshake the client has the key, and can read a cell that it has not requested.
 const MIN_SPARE_AGE: Duration = Duration::from_secs(5);
 
@@ -55,6 +59,8 @@ pub enum CircuitHealth {
     Responsive,
     /// The circuit has become much slower than its standby, and has not recovered.
     Slow,
+    /// As `Stalled`, but the circuit carries a transfer, and its standby has not answered yet.
+    Overdue,
     /// A probe of either end has timed out.
     Stalled,
 }
@@ -91,6 +97,8 @@ pub(crate) struct Monitor {
     notice_at: Instant,
     remaining_notice_probes: u8,
     next_notice_probe_at: Instant,
+    /// At a client: when it last sent data, unless data has arrived since.
+    request_sent_at: Option<Instant>,
     /// When the standby last showed that it works.
     standby_verified_at: Option<Instant>,
     /// The time of this circuit's valid entry in the engine's timer queue.
@@ -131,6 +139,7 @@ impl Monitor {
             notice_at: now,
             remaining_notice_probes: 0,
             next_notice_probe_at: now,
+            request_sent_at: None,
             standby_verified_at: None,
             timer_at: None,
             checked_at: now,
@@ -262,7 +271,14 @@ impl Monitor {
         }
     }
 
+    pub fn record_sent_cell(&mut self, content: CellContent, now: Instant) {
+        if self.is_client && content.has_data() {
+            self.request_sent_at = Some(now);
+        }
+    }
+
     pub fn record_cell(&mut self, content: CellContent, is_backlogged: bool, now: Instant) {
+        self.request_sent_at.take_if(|_| content.has_data());
         self.prober.record_cell(content, is_backlogged, now);
         self.is_suspect &= is_backlogged || !self.prober.is_behind_bulk();
         if !self.is_suspect && !self.prober.is_receiving_bulk() {
@@ -290,7 +306,11 @@ impl Monitor {
             }
             self.remaining_notice_probes -= 1;
             (self.is_suspect, self.next_notice_probe_at) = (true, now + NOTICE_PROBE_INTERVAL);
-            self.prober.request_idle_probe(now);
+            // The far end reports a lost answer over the standby, which may have failed too.
+            match (self.request_sent_at).is_some_and(|time| now - time < MAX_REQUEST_AGE) {
+                true => self.prober.request_probe(now),
+                false => self.prober.request_idle_probe(now),
+            }
             // The receipt for the previous one may be queued behind that bulk.
             if self.prober.is_receiving_bulk() {
                 self.prober.require_probe();
@@ -323,7 +343,8 @@ impl Monitor {
 
     fn get_verification_time(&self) -> Option<Instant> {
         self.standby.filter(|_| self.prober.is_near_bulk())?;
-        Some(self.prober.get_stall_time()? - VERIFICATION_LEAD)
+        let lead = MIN_VERIFICATION_LEAD.max(self.prober.get_round_trip() * 3 / 4);
+        Some(self.prober.get_stall_time()? - lead)
     }
 
     /// Records that the standby, whose minimum is `standby_round_trip`, has won a comparison.
@@ -406,8 +427,8 @@ impl Monitor {
     }
 
     pub fn take_health_change(&mut self, now: Instant) -> Option<CircuitHealth> {
-        let is_stalled = self.prober.is_stalled() && !self.needs_verified_standby(now);
-        let health = match (is_stalled, self.slowdown.is_slow()) {
+        let health = match (self.prober.is_stalled(), self.slowdown.is_slow()) {
+            (true, _) if self.needs_verified_standby(now) => CircuitHealth::Overdue,
             (true, _) => CircuitHealth::Stalled,
             (false, true) => CircuitHealth::Slow,
             (false, false) => CircuitHealth::Responsive,
@@ -527,6 +548,32 @@ mod tests {
                 send_time_ms: 0,
             };
             monitor.handle_move_request(request, now);
+            assert_eq!(monitor.take_health_change(now), expected);
+        }
+    }
+
+    #[test]
+    fn notice_probe_stalls_a_clients_circuit_only_while_a_recent_request_has_no_answer() {
+        let content = CellContent {
+            data_length: 1,
+            ..CellContent::default()
+        };
+        for (has_answer, age, expected) in [
+            (false, MAX_REQUEST_AGE / 2, Some(CircuitHealth::Stalled)),
+            (true, MAX_REQUEST_AGE / 2, None),
+            (false, MAX_REQUEST_AGE, None),
+        ] {
+            let sent_at = Instant::now();
+            let mut monitor = Monitor::new(true, sent_at);
+            monitor.is_complete = true;
+            monitor.record_sent_cell(content, sent_at);
+            if has_answer {
+                monitor.record_cell(content, false, sent_at);
+            }
+            monitor.handle_stall_notice(sent_at + age);
+            send_probe(&mut monitor, sent_at + age);
+            let now = sent_at + age + Duration::from_millis(500);
+            monitor.handle_timeout(now);
             assert_eq!(monitor.take_health_change(now), expected);
         }
     }
@@ -748,7 +795,8 @@ mod tests {
         monitor.mark_slow(Duration::ZERO, now);
         monitor.prober.declare_stall(now);
         let later = now + 2 * VERIFICATION_LIFETIME;
-        assert_eq!(monitor.take_health_change(later), None);
+        let health = monitor.take_health_change(later);
+        assert_eq!(health, Some(CircuitHealth::Overdue));
         monitor.mark_slow(Duration::ZERO, later);
         assert_eq!(
             monitor.take_health_change(later),

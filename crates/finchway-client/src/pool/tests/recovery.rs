@@ -161,7 +161,7 @@ fn stream_leaves_two_stalled_circuits_before_their_teardown_once_in_a_while() {
 }
 
 #[test]
-fn failure_of_one_guard_and_two_middles_costs_at_most_one_overdue_handshake() {
+fn failure_of_one_guard_and_two_middles_costs_no_overdue_handshake() {
     for has_primary_lost_guard in [true, false].repeat(10) {
         let mut simulation = start_with_stream();
         // Handshakes lower the stall timeout to its minimum of 350 ms.
@@ -181,11 +181,59 @@ fn failure_of_one_guard_and_two_middles_costs_at_most_one_overdue_handshake() {
         // The link to the guard has not timed out yet, so only its handshakes are late.
         simulation.paused_guards.insert(failed_guard);
         simulation.send_circuit_event(0, STALLED);
-        simulation.advance_time(0.95);
+        simulation.advance_time(0.5);
         assert!(simulation.streams[0].is_open);
         assert_ne!(simulation.get_relay(0, HopRole::Guard), failed_guard);
         assert_eq!(simulation.get_relay(0, HopRole::Middle), working_middle);
     }
+}
+
+/// Returns a stream's simulation in which its circuit has reported a round trip of `round_trip_ms`, and
+/// then `health`. The far end confirms no move.
+fn report_unresolved_stall(round_trip_ms: u64, health: CircuitHealth) -> Simulation {
+    let mut simulation = start_with_stream();
+    let round_trip = Duration::from_millis(round_trip_ms);
+    simulation.send_circuit_event(0, CircuitEvent::RoundTrip(round_trip));
+    simulation.routes.clear();
+    simulation.answers_opens = false;
+    simulation.send_circuit_event(0, CircuitEvent::Health(health));
+    simulation
+}
+
+#[test]
+fn stall_of_a_long_route_starts_one_hedge_that_the_confirmed_move_cancels() {
+    let mut simulation = report_unresolved_stall(80, CircuitHealth::Stalled);
+    simulation.advance_time(0.5);
+    assert!(simulation.routes.is_empty());
+
+    let mut simulation = report_unresolved_stall(300, CircuitHealth::Stalled);
+    assert_eq!(simulation.list_builds().len(), 4);
+    let standby_id = simulation.streams[0].circuit_id;
+    simulation.answers_opens = true;
+    simulation.advance_time(0.05);
+    assert!(simulation.list_builds().is_empty());
+    assert_eq!(simulation.streams[0].circuit_id, standby_id);
+}
+
+#[test]
+fn overdue_transfer_moves_to_a_third_circuit_and_not_to_its_silent_standby() {
+    let mut simulation = report_unresolved_stall(300, CircuitHealth::Overdue);
+    let (primary_id, build_ids) = (simulation.streams[0].circuit_id, simulation.list_builds());
+    simulation.advance_time(0.1);
+    assert_eq!(simulation.streams[0].circuit_id, primary_id);
+    simulation.advance_time(0.1);
+    assert!(build_ids.contains(&simulation.streams[0].circuit_id.unwrap()));
+}
+
+#[test]
+fn hedges_are_rate_limited() {
+    let mut simulation = report_unresolved_stall(300, CircuitHealth::Overdue);
+    simulation.send_circuit_event(0, CircuitEvent::Health(CircuitHealth::Responsive));
+    assert!(simulation.list_builds().is_empty());
+    simulation.routes.clear();
+    simulation.send_circuit_event(0, CircuitEvent::Health(CircuitHealth::Overdue));
+    simulation.advance_time(2.0);
+    assert!(simulation.routes.is_empty());
 }
 
 #[test]

@@ -210,6 +210,7 @@ impl Sessions {
                 .monitor
                 .prober
                 .finish_cell(writer, is_backlogged, now);
+            (multiplexer.monitor).record_sent_cell(writer.get_content(), now);
             multiplexer
                 .input_filter
                 .record_sent_cell(writer.get_content());
