@@ -90,12 +90,23 @@ fn only_the_largest_of_too_many_stalled_uploads_are_reset() {
     assert!((1..50).contains(&reset_count), "reset_count {reset_count}");
 }
 
-/// Each count gives the evictions another phase.
+// Each count gives the evictions another phase. These are three tests so that they run in parallel.
 #[test]
-fn a_download_stays_fast_beside_many_evicted_uploads() {
-    for upload_count in [130, 150] {
-        stall_uploads(upload_count);
-    }
+fn a_download_stays_fast_beside_130_or_180_evicted_uploads() {
+    stall_uploads(130);
+    stall_uploads(180);
+}
+
+#[test]
+fn a_download_stays_fast_beside_140_or_170_evicted_uploads() {
+    stall_uploads(140);
+    stall_uploads(170);
+}
+
+#[test]
+fn a_download_stays_fast_beside_150_or_160_evicted_uploads() {
+    stall_uploads(150);
+    stall_uploads(160);
 }
 
 #[test]

@@ -23,6 +23,27 @@ fn create_late_exit(late_timer_count: usize) -> Exit {
 }
 
 #[test]
+fn turns_stay_large_on_a_fast_downlink_while_requests_wait() {
+    let mut exit = Exit::with_privilege(true);
+    exit.set_rate(50.0 * RATE, 50.0 * RATE);
+    exit.line_rate *= 50.0;
+    let keys = [(); 500].map(|()| exit.send_request(20, ENDLESS));
+    exit.run_for(600);
+    let sum_buffers = |exit: &Exit| -> usize {
+        (keys.iter().map(|&key| exit.streams[key].get_buffer_size())).sum()
+    };
+    let earlier_bytes = sum_buffers(&exit);
+    let new_keys = [(); 2000].map(|()| exit.send_request(20, FIRST_FLIGHT_BYTES));
+    exit.run_for(300);
+    assert!(new_keys.iter().any(|&key| exit.is_request_held(key)));
+    let later_bytes = sum_buffers(&exit);
+    assert!(
+        later_bytes > earlier_bytes / 4 * 3,
+        "buffers fell from {earlier_bytes} to {later_bytes} bytes"
+    );
+}
+
+#[test]
 fn a_worker_that_is_short_of_cpu_takes_its_lateness_for_no_queue() {
     let has_delays = [1, 2].map(|late_timer_count| {
         let mut exit = create_late_exit(late_timer_count);
