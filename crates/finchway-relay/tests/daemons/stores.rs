@@ -1,7 +1,8 @@
 //! A relay as the store of hidden services' descriptors.
 
 use finchway_directory::hidden::{
-    Day, DescriptorContents, FETCH_PORT, ServiceDescriptor, ServiceKey, UPLOAD_PORT,
+    BlindedKey, Day, DescriptorContents, FETCH_PORT, ServiceDescriptor, ServiceKey, StoreAnswer,
+    UPLOAD_PORT,
 };
 use finchway_protocol::{
     extension::ExtensionSet,
@@ -97,11 +98,11 @@ async fn store_answers_four_descriptor_streams_on_a_circuit_and_nothing_else() {
         let result = open_descriptor_stream(&network, &circuit, host, port).await;
         assert_eq!(result.err(), Some(ResetReason::NotPermitted));
     }
-    assert!(
-        exchange_bytes(&network, &circuit, &host, &[])
-            .await
-            .is_empty()
-    );
+    let answer = exchange_bytes(&network, &circuit, &host, &[]).await;
+    let held = StoreAnswer::decode(&answer, &BlindedKey::parse_host(&host).unwrap());
+    assert_eq!(held.descriptor, None);
+    // Only a store that has just started appends its marker.
+    assert_eq!(answer.len(), usize::from(held.is_provisional));
     assert!(
         open_descriptor_stream(&network, &circuit, &host, FETCH_PORT)
             .await
