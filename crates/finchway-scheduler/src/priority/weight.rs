@@ -17,6 +17,10 @@ const MAX_AGE_SECONDS: f32 = Demand::MAX_AGE_SECONDS as f32;
 /// Declared ages are rounded down to this, so a smaller difference gives no weight.
 const AGE_RESOLUTION_SECONDS: f32 = 1.0;
 
+/// Nor does a further difference of this fraction of the younger flow's age. Downloads that have started
+/// a few seconds apart would otherwise have unequal shares until all reach [`MAX_AGE_SECONDS`].
+const AGE_TOLERANCE: f32 = 0.25;
+
 /// An empty queue halves a flow's age in this time.
 const AGE_HALF_LIFE_SECONDS: f32 = 2.0;
 
@@ -145,7 +149,8 @@ impl WeightLimit {
         if usage.recovery_bytes > 0.0 {
             return MAX_EXPONENT.exp2();
         }
-        let age_difference = self.max_age_seconds - AGE_RESOLUTION_SECONDS - usage.age_seconds;
+        let tolerance = AGE_RESOLUTION_SECONDS + AGE_TOLERANCE * usage.age_seconds.max(0.0);
+        let age_difference = self.max_age_seconds - tolerance - usage.age_seconds;
         let limit =
             MAX_EXPONENT + BURST_EXPONENT * f32::from(usage.burst_bytes > 0.0) - self.reduction;
         (MAX_EXPONENT * age_difference / MAX_AGE_SECONDS)

@@ -170,6 +170,17 @@ fn busy_browsers_leave_downloads_two_fifths_of_an_equal_share() {
 }
 
 #[test]
+fn downloads_that_start_three_seconds_apart_are_equal_after_ten() {
+    let mut uplink = start_downloads(10, 3 * SECOND);
+    (10..20).for_each(|index| uplink.enqueue_cells(index, ENDLESS_CELL_COUNT));
+    uplink.run_for(7 * SECOND, 0..0);
+    let share = measure_share(&mut uplink, 10..20, |uplink| {
+        uplink.run_for(10 * SECOND, 0..0)
+    });
+    assert!((0.48..0.52).contains(&share), "{share}");
+}
+
+#[test]
 fn a_moved_download_gains_no_weight() {
     let mut uplink = start_downloads(20, 25 * SECOND);
     let demand = uplink.scheduler.get_demand(uplink.flows[&0].id, uplink.now);
