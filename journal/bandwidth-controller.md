@@ -129,4 +129,4 @@ The rare stall of `exit-delay-spike`, described above, also remains open. The th
 | Start all threads, and give links to as many as the rate needs | Not built. Idle workers still have timers and buffers, and links never move |
 | **One worker for each 1.1 Gbit/s of the saved rates, chosen at the start** | Chosen. A relay of up to 1 Gbit/s is unchanged |
 
-A first start has no saved rates, and so one worker. A relay's own test reads at most 1.25 Gbit/s, so a faster line gets two workers at its second start, and more only after a higher rate has been saved.
+A first start has no saved rates, and so one worker, or [two at an exit](busy-exit.md#a-second-worker-from-the-first-start). A relay's own test reads at most 1.25 Gbit/s, so a faster line gets two workers at its second start, and more only after a higher rate has been saved.

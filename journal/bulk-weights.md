@@ -82,6 +82,21 @@ half that wait they are 580 ms. The long interval also made downloads look stall
 
 **Weights per worker.** A page that is alone on its worker is the oldest flow there. Workers now merge their ages and limits every 5 ms.
 
+## Downloads that start seconds apart
+
+A weight doubled for each 1.7 s by which a flow was younger than the oldest, beyond the first second, and ages stop at 21 s. So a download that started 3 s late had 2.3 shares for 18 s.
+By calculation, starts that are spread evenly over 3 s give a Jain index of 0.92, and single runs of [a busy exit](busy-exit.md#equal-shares) with such starts had 0.84 to 0.93.
+
+The difference that gives no weight now grows by a quarter of the younger flow's age. A new flow keeps its whole weight, and one that is 3 s late is equal after 8 s of its own.
+In virtual time on Linux 6.12, with two seeds, between builds that also differ in prefetching and the heartbeats' code:
+
+| | Before | After |
+|---|---|---|
+| `feed`, median object, ms | 123, 123 | 123, 122 |
+| `large-object`, ms | 4,523, 4,353 | 3,483, 3,968 |
+| `browsers-8`, median page, s | 9.4, 12.3 | 11.6, 8.9 |
+| `exit-pages`, near page, ms; Jain index of the distant downloads | 859, 737; 0.978, 0.935 | 784, 869; 0.999, 0.999 |
+
 ## Resets and credit behind a download
 
 A download at 20 Mbit/s holds a window of several hundred kB at each hop. When its share falls, that lands in a queue which takes seconds to drain, and
