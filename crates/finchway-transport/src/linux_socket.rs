@@ -44,9 +44,12 @@ impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
         Ok(rustix::net::recv(&self.0, buffer, rustix::net::RecvFlags::PEEK)?.0)
     }
 
-    /// Uses `sendmsg`, which skips the file permission checks of `writev`.
+    /// `sendmsg` skips the file permission checks of `writev`, and `send` also the copy of a header.
     fn write(&self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        SockRef::from(&self.0).send_vectored(slices)
+        match slices {
+            [bytes] => SockRef::from(&self.0).send(bytes),
+            _ => SockRef::from(&self.0).send_vectored(slices),
+        }
     }
 
     fn shut_down_writes(&self) -> io::Result<()> {
