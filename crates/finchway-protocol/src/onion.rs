@@ -13,13 +13,8 @@ use smallvec::{SmallVec, smallvec};
 use zeroize::Zeroizing;
 
 use crate::{
-    ProtocolError,
-    cell::CellSize,
-    extension::ExtensionSet,
-    handshake::HopKeys,
-    prefetch::{CIPHER_STATE_SIZE, prefetch_allocations},
-    reason::TeardownReason,
-    wire::implement_wire_with_postcard,
+    ProtocolError, cell::CellSize, extension::ExtensionSet, handshake::HopKeys,
+    reason::TeardownReason, wire::implement_wire_with_postcard,
 };
 
 pub const TAG_SIZE: usize = 16;
@@ -174,8 +169,9 @@ impl Onion {
         Ok(&cell[..cell.len() - self.get_overhead()])
     }
 
-    pub fn prefetch_sealing_keys(&self) {
-        (self.layers.iter()).for_each(|layer| layer.sealing.prefetch_cipher());
+    pub fn has_expanded_keys(&self) -> bool {
+        (self.layers.iter())
+            .any(|layer| layer.sealing.cipher.is_some() || layer.opening.cipher.is_some())
     }
 
     /// Frees the expanded keys that have not been used since the previous call.
@@ -328,12 +324,6 @@ impl DirectionKey {
             let key = UnboundKey::new(&AES_128_GCM, &*self.key);
             LessSafeKey::new(key.expect("the key has the algorithm's length"))
         })
-    }
-
-    fn prefetch_cipher(&self) {
-        if let Some(cipher) = &self.cipher {
-            prefetch_allocations(cipher, CIPHER_STATE_SIZE);
-        }
     }
 
     fn release_unused_cipher(&mut self) {

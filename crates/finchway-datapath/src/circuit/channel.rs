@@ -260,6 +260,17 @@ impl Channel {
         }
     }
 
+    /// Returns whether periodic maintenance has nothing to do until the channel changes.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.role, Role::Forwarding(_))
+            && self.charge == Charge::default()
+            && !self.onion.has_expanded_keys()
+            && !self.credit.exceeds_initial_window()
+            && !self.stall_limit.is_pending()
+            && !matches!(self.standby_state, Some(StandbyState::AwaitingSlot { .. }))
+            && self.deactivation_offset.is_none()
+    }
+
     pub fn get_available_credit(&self) -> usize {
         self.credit.get_available()
     }

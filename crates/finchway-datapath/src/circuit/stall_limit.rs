@@ -22,6 +22,10 @@ impl StallLimit {
         self.is_pending = true;
     }
 
+    pub fn is_pending(&self) -> bool {
+        self.is_pending
+    }
+
     /// Returns whether a notice is to be sent now.
     pub fn take_notice(&mut self, now: Instant) -> bool {
         let is_due = self.is_pending && now >= self.next_notice_at;

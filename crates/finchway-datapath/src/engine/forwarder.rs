@@ -66,6 +66,13 @@ impl Forwarder {
         self.channels.release_capacity();
     }
 
+    /// Leaves the channel out of most maintenance periods if it needs none.
+    pub fn mark_channel_if_idle(&mut self, key: ChannelKey) {
+        if self.channels.get(key).is_some_and(Channel::is_idle) {
+            self.channels.mark_idle(key);
+        }
+    }
+
     /// The caller must pop every closed end before [`Self::remove_closed_channels`].
     pub fn pop_closed_end(&mut self) -> Option<ClosedEnd> {
         self.closed_ends.pop_front()

@@ -8,11 +8,14 @@ use crate::{
     circuit::channel::{Channel, Role},
     egress::FlowOwner,
     socket::table::SocketOwner,
-    table::LinkKey,
+    table::{ChannelKey, LinkKey},
 };
 
 /// Fewer links stay in the cache.
 const MIN_LINK_COUNT: usize = 64;
+
+/// This many maintenance visits take about as long as one cache miss.
+const VISIT_DISTANCE: usize = 2;
 
 impl Engine {
     /// Starts to load the state of the socket that has `index`. Call it for all events of an iteration
@@ -34,13 +37,10 @@ impl Engine {
         }
         let scheduler = &self.context.scheduler;
         let mut sockets = scheduler.iter_ready_sockets();
-        let [first, second, third, fourth, fifth] = [(); 5].map(|()| sockets.next());
-        if let Some(socket) = fifth {
+        let [first, second, third, fourth] = [(); 4].map(|()| sockets.next());
+        if let Some(socket) = fourth {
             scheduler.prefetch_socket(socket);
             self.context.sockets.prefetch_entry(socket);
-        }
-        if let Some(socket) = fourth {
-            scheduler.prefetch_flow_order(socket);
         }
         if let Some(flow) = third.and_then(|socket| scheduler.peek_flow(socket)) {
             scheduler.prefetch_flow(flow);
@@ -60,6 +60,23 @@ impl Engine {
         }
     }
 
+    /// Call before each maintenance visit, with the keys of the later ones.
+    pub(super) fn prefetch_link_visits(&self, later_keys: &[LinkKey]) {
+        if let Some(&key) = later_keys.get(2 * VISIT_DISTANCE) {
+            self.links.prefetch_entry(key);
+        }
+        if let Some(link) = (later_keys.get(VISIT_DISTANCE)).and_then(|&key| self.links.get(key)) {
+            self.context.ingress.prefetch_link(link.socket_index);
+        }
+    }
+
+    /// Like [`Self::prefetch_link_visits`].
+    pub(super) fn prefetch_channel_visits(&self, later_keys: &[ChannelKey]) {
+        if let Some(&key) = later_keys.get(VISIT_DISTANCE) {
+            self.forwarder.prefetch_entry(key);
+        }
+    }
+
     fn prefetch_write(&self, socket: usize) {
         let scheduler = &self.context.scheduler;
         self.context.egress.prefetch_socket(socket);
@@ -68,7 +85,6 @@ impl Engine {
             scheduler.prefetch_flow(self.links[key].control_flow);
         }
         if let Some(channel) = (scheduler.peek_flow(socket)).and_then(|id| self.find_channel(id)) {
-            channel.onion.prefetch_sealing_keys();
             channel.queue.prefetch_batches();
             if let Role::Forwarding(other) = channel.role
                 && other.worker == self.context.index

@@ -4,7 +4,6 @@
 use std::{io, mem};
 
 use aws_lc_rs::{aead, digest};
-use finchway_protocol::prefetch::{CIPHER_STATE_SIZE, prefetch_allocations};
 use rustls::{
     ConnectionTrafficSecrets, ContentType, ExtractedSecrets,
     client::ClientConnectionData,
@@ -64,14 +63,6 @@ impl RecordLayer {
         vectors.sort();
         let hash = digest::digest(&digest::SHA256, &vectors.concat());
         u64::from_le_bytes(*hash.as_ref().first_chunk().expect("the hash has 32 bytes"))
-    }
-
-    pub fn prefetch_sealing_key(&self) {
-        prefetch_allocations(&self.sealing_key.key, CIPHER_STATE_SIZE);
-    }
-
-    pub fn prefetch_opening_key(&self) {
-        prefetch_allocations(&self.opening_key.key, CIPHER_STATE_SIZE);
     }
 
     /// Appends the records that carry `plaintext` to `output`.

@@ -23,11 +23,6 @@ impl<T: Copy> Scheduler<T> {
         self.sockets.prefetch_socket(socket);
     }
 
-    /// Reads what [`Self::prefetch_socket`] has loaded.
-    pub fn prefetch_flow_order(&self, socket: usize) {
-        self.sockets.prefetch_flow_order(socket);
-    }
-
     pub fn prefetch_flow(&self, id: FlowId) {
         prefetch_value(&self.flows[id.0]);
     }

@@ -6,16 +6,13 @@
 
 use std::collections::BTreeSet;
 
-use finchway_protocol::prefetch::{prefetch_allocations, prefetch_value};
+use finchway_protocol::prefetch::prefetch_value;
 
-use super::{ESCALATED_RANK, FlowId, Micros};
+use super::{ESCALATED_RANK, FlowId, Micros, small_set::SmallSet};
 use crate::Urgency;
 
 /// Virtual time per byte at weight 1. It overflows after 29 years at 10 Gbit/s.
 const COST_PER_BYTE: u64 = 16;
-
-/// The size of a leaf of [`SocketQueue::flows`].
-const FLOW_ORDER_NODE_SIZE: usize = 280;
 
 /// Returns the virtual time that `byte_count` bytes consume at `weight`.
 pub(super) fn compute_cost(byte_count: usize, weight: f32) -> u64 {
@@ -63,7 +60,7 @@ pub(super) struct SocketQueues {
 #[derive(Debug, Default)]
 struct SocketQueue {
     /// Ranked in the socket's virtual time.
-    flows: BTreeSet<(Rank, FlowId)>,
+    flows: SmallSet<(Rank, FlowId)>,
     virtual_offset: u64,
     blocked_urgency: Option<Urgency>,
     /// The socket's entry in `ready_sockets`.
@@ -73,9 +70,13 @@ struct SocketQueue {
 }
 
 impl SocketQueue {
+    fn find_first_flow(&self) -> Option<(Rank, FlowId)> {
+        self.flows.find_first_from((Rank::Deadline(0), FlowId(0)))
+    }
+
     fn find_promoted_flow(&self) -> Option<(Micros, FlowId)> {
-        match self.flows.range((Rank::Floor(0), FlowId(0))..).next()? {
-            &(Rank::Floor(promoted_at), id) => Some((promoted_at, id)),
+        match self.flows.find_first_from((Rank::Floor(0), FlowId(0)))? {
+            (Rank::Floor(promoted_at), id) => Some((promoted_at, id)),
             _ => None,
         }
     }
@@ -91,10 +92,12 @@ impl SocketQueues {
     pub fn move_flow(&mut self, socket: usize, id: FlowId, from: Option<Rank>, to: Option<Rank>) {
         let flows = &mut self.queues[socket].flows;
         if let Some(rank) = from {
-            flows.remove(&(rank, id));
+            flows.remove((rank, id));
         }
         self.flow_count = self.flow_count + usize::from(to.is_some()) - usize::from(from.is_some());
-        flows.extend(to.map(|rank| (rank, id)));
+        if let Some(rank) = to {
+            flows.insert((rank, id));
+        }
         self.update_global_rank(socket);
     }
 
@@ -123,10 +126,6 @@ impl SocketQueues {
         prefetch_value(&self.queues[socket]);
     }
 
-    pub fn prefetch_flow_order(&self, socket: usize) {
-        prefetch_allocations(&self.queues[socket].flows, FLOW_ORDER_NODE_SIZE);
-    }
-
     pub fn get_first_deadline(&self) -> Micros {
         match self.ready_sockets.first() {
             Some(&(Rank::Deadline(deadline), _)) => deadline,
@@ -147,7 +146,7 @@ impl SocketQueues {
     }
 
     pub fn get_first_flow(&self, socket: usize) -> Option<(Rank, FlowId)> {
-        self.queues[socket].flows.first().copied()
+        self.queues[socket].find_first_flow()
     }
 
     /// Returns the first promoted flow, with the time of its promotion, that could be written if it
@@ -169,16 +168,18 @@ impl SocketQueues {
     pub fn get_local_time(&self, socket: usize) -> u64 {
         let queue = &self.queues[socket];
         let global_time = self.virtual_time - queue.virtual_offset;
-        let mut bulk_flows = queue.flows.range((Rank::VirtualTime(0), FlowId(0))..);
-        match bulk_flows.next() {
-            Some(&(Rank::VirtualTime(start), _)) => start.min(global_time),
+        match queue
+            .flows
+            .find_first_from((Rank::VirtualTime(0), FlowId(0)))
+        {
+            Some((Rank::VirtualTime(start), _)) => start.min(global_time),
             _ => global_time,
         }
     }
 
     fn update_global_rank(&mut self, socket: usize) {
         let queue = &mut self.queues[socket];
-        let first_rank = queue.flows.first().map(|&(rank, _)| rank);
+        let first_rank = queue.find_first_flow().map(|(rank, _)| rank);
         let is_unblocked = |rank: &Rank| {
             queue
                 .blocked_urgency
