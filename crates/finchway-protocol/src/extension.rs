@@ -22,8 +22,6 @@ pub enum Extension {
     Demote = 3,
     /// Of a link: [`Frame::Deactivate`](crate::frame::Frame::Deactivate).
     Deactivate = 4,
-    /// Of a link: the initiator is the [leader](crate::liveness::HeartbeatSender) of its heartbeats.
-    InitiatorLeads = 5,
     /// Of a circuit: the control messages of [hidden services](crate::service), and descriptor streams.
     HiddenServices = 8,
     /// Of a link: [`Frame::Readmit`](crate::frame::Frame::Readmit).
@@ -46,12 +44,9 @@ pub enum ExtensionScope {
 impl Extension {
     pub fn get_scope(self) -> ExtensionScope {
         match self {
-            Self::Surplus
-            | Self::Demote
-            | Self::Deactivate
-            | Self::InitiatorLeads
-            | Self::Readmit
-            | Self::Delivery => ExtensionScope::Link,
+            Self::Surplus | Self::Demote | Self::Deactivate | Self::Readmit | Self::Delivery => {
+                ExtensionScope::Link
+            }
             Self::MoveRequest | Self::HiddenServices | Self::Datagrams => ExtensionScope::Circuit,
         }
     }
@@ -84,14 +79,6 @@ impl ExtensionSet {
     pub fn iter(self) -> impl Iterator<Item = Extension> {
         let extensions = Extension::VARIANTS.iter().copied();
         extensions.filter(move |extension| self.contains(*extension))
-    }
-
-    /// Returns what the initiator of a link lists, given a random `is_leader`. A leader sends two of the
-    /// three packets of a heartbeat, and guards and exits accept most of their links.
-    pub fn to_initiator_offer(self, is_leader: bool) -> Self {
-        self.iter()
-            .filter(|extension| is_leader || *extension != Extension::InitiatorLeads)
-            .collect()
     }
 
     /// Returns the list that offers or accepts the extensions of `scope`.

@@ -18,7 +18,6 @@ use finchway_protocol::{
     reason::TeardownReason,
 };
 use finchway_scheduler::{Urgency, priority::FlowClass};
-use rand::RngExt;
 
 use super::{IO_BUFFER_SIZE, context::Context};
 use crate::{
@@ -72,10 +71,6 @@ impl Links {
     ) -> io::Result<LinkKey> {
         let now = context.now;
         let is_local = socket.has_loopback_peer();
-        let extensions = match records.is_initiator() {
-            true => self.extensions.to_initiator_offer(context.rng.random()),
-            false => self.extensions,
-        };
         let session = TlsSession::new(socket, records);
         let key = self.links.peek_next_key();
         let socket_index =
@@ -85,12 +80,12 @@ impl Links {
             context
                 .scheduler
                 .add_flow(socket_index, FlowClass::Control, FlowOwner::Socket);
-        let link = LinkState::new(session, socket_index, control_flow, extensions, now);
-        self.links.insert(link);
+        self.links
+            .insert(LinkState::new(session, socket_index, control_flow, now));
         if !is_local {
             context.ingress.add_link(socket_index, now);
         }
-        let extensions = extensions.to_list(ExtensionScope::Link);
+        let extensions = self.extensions.to_list(ExtensionScope::Link);
         // It shares a packet with the first circuit request or answer, unless the link's timer comes first.
         self.links[key].queue_control_frame(&Frame::Hello { extensions });
         // Frames may have arrived together with the end of the TLS handshake.

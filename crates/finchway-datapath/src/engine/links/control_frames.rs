@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use finchway_protocol::{
     ProtocolError,
-    extension::ExtensionList,
+    extension::{ExtensionList, ExtensionScope},
     frame::{Demand, Frame},
     reason::TeardownReason,
 };
@@ -103,10 +103,8 @@ impl Links {
         key: LinkKey,
         peer_extensions: &ExtensionList,
     ) -> Result<(), ProtocolError> {
-        self.links[key].handle_hello(peer_extensions)?;
-        // A node that has become the leader is due earlier.
-        self.arm_link_timer(key);
-        Ok(())
+        let extensions = (self.extensions).negotiate_with(peer_extensions, ExtensionScope::Link);
+        self.links[key].set_extensions(extensions)
     }
 
     pub fn handle_heartbeat(&mut self, key: LinkKey, elapsed_micros: u32, context: &mut Context) {
