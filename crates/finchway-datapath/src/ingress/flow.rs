@@ -304,7 +304,7 @@ impl ServerFlow {
     }
 
     /// Returns the bytes by which a turn opens the window. It has waited for `budget` for `wait`, and
-    /// `quantum` is its share of a round among all waiting turns.
+    /// `quantum` is its share of a round among all waiting turns, or `usize::MAX` for a short transfer.
     pub fn compute_grant(
         &mut self,
         buffer: &ReceiveBuffer,
@@ -318,11 +318,18 @@ impl ServerFlow {
             .min(MAX_WINDOW_BYTES)
             .min(self.memory_limit_bytes)
             .max(FIRST_WINDOW_BYTES);
+        let backlog_bytes = unsent_bytes + buffer.get_pending_bytes();
+        // A short transfer waits for the leases of its page's other objects, not because its window is large.
+        let is_short = quantum == usize::MAX;
+        let is_kept = is_short && backlog_bytes < STARVED_BYTES;
+        let min_window_bytes = (usize::from(is_kept) * self.window.get_bytes())
+            .min(max_window_bytes)
+            .max(budget.get_step_bytes());
         self.window.update_size(
             buffer.get_unread_bytes(),
-            unsent_bytes + buffer.get_pending_bytes(),
-            wait,
-            budget.get_step_bytes()..=max_window_bytes,
+            backlog_bytes,
+            wait * u32::from(!is_short),
+            min_window_bytes..=max_window_bytes,
             now,
         );
         let max_arrival_bytes = std::mem::take(&mut self.max_arrival_bytes);
@@ -341,7 +348,7 @@ impl ServerFlow {
             .max(budget.get_step_bytes())
             .min(open_bytes + max_bytes.min(quantum));
         // Servers that pace themselves would otherwise accumulate windows, and use them together.
-        let usable_bytes = if budget.is_loaded() && quantum < usize::MAX {
+        let usable_bytes = if budget.is_loaded() && !is_short {
             self.window.compute_usable_bytes(now) + buffer.get_unread_bytes()
         } else {
             usize::MAX

@@ -13,6 +13,10 @@ const SETUP_BYTES: usize = 3 * CellSize::Small.to_bytes();
 /// More low-rate cells than this before a transfer surely hold some of its data.
 const MAX_BYTES_BEFORE_TRANSFER: usize = 8 * CellSize::Small.to_bytes();
 
+/// A circuit is idle again this long after a single write that has ended a pause. Most such writes are
+/// delayed acknowledgements, which would otherwise exempt a fifth of the circuits from the limit on wake-ups.
+const SINGLE_WRITE_TIMEOUT: Micros = 500_000;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FlowClass {
     /// One direction of a circuit. A new one has no recent traffic and would rank first, so a flood
@@ -45,6 +49,8 @@ pub(super) struct Flow<T> {
     pub virtual_finish: u64,
     pub first_served_at: Option<Micros>,
     pub served_at: Option<Micros>,
+    /// The service at `served_at` was the first for [`TRANSFER_TIMEOUT`].
+    pub has_ended_pause: bool,
     pub bulk_served_at: Option<Micros>,
     pub last_service_bytes: usize,
     /// The bytes that still rank with the floor.
@@ -84,6 +90,7 @@ impl<T> Flow<T> {
             virtual_finish: 0,
             first_served_at: None,
             served_at: None,
+            has_ended_pause: false,
             bulk_served_at: None,
             last_service_bytes: 0,
             setup_bytes: usize::from(class == FlowClass::Circuit) * SETUP_BYTES,
@@ -100,9 +107,18 @@ impl<T> Flow<T> {
     }
 
     pub fn is_idle_circuit(&self, now: Micros) -> bool {
+        let timeout = match self.has_ended_pause {
+            true => SINGLE_WRITE_TIMEOUT,
+            false => TRANSFER_TIMEOUT,
+        };
         self.class == FlowClass::Circuit
             && !self.activity.is_queued()
-            && (self.served_at).is_some_and(|time| time + TRANSFER_TIMEOUT <= now)
+            && (self.served_at).is_some_and(|time| time + timeout <= now)
+    }
+
+    pub fn record_service_time(&mut self, now: Micros) {
+        let previous_time = self.served_at.replace(now);
+        self.has_ended_pause = previous_time.is_some_and(|time| time + TRANSFER_TIMEOUT <= now);
     }
 
     /// Returns the size of the few low-rate cells, such as receipts, that precede a transfer's first

@@ -51,7 +51,8 @@ impl<T: Copy> Scheduler<T> {
             _ => {}
         }
         let flow = &mut self.flows[id.0];
-        (flow.served_at, flow.last_service_bytes) = (Some(time), byte_count);
+        flow.record_service_time(time);
+        flow.last_service_bytes = byte_count;
         match backlog {
             Backlog::Ready => self.enqueue_flow(id, time, now),
             Backlog::Empty | Backlog::Blocked => self.set_entry(id, None, None),

@@ -4,7 +4,9 @@ use std::time::Instant;
 
 use finchway_protocol::cell::CellSize;
 
-use super::{LOW_RATE_CELL_BYTES_PER_SECOND, WAKE_UP_BYTES, activity::BURST_SECONDS};
+use super::{
+    FlowId, LOW_RATE_CELL_BYTES_PER_SECOND, Scheduler, WAKE_UP_BYTES, activity::BURST_SECONDS,
+};
 use crate::TokenBucket;
 
 /// A surge may take the whole uplink for this long, which bounds the delay that it causes.
@@ -44,6 +46,16 @@ impl SurgeLimit {
             now,
         );
         self.bucket.try_charge_tokens(byte_count as f64, now)
+    }
+}
+
+impl<T: Copy> Scheduler<T> {
+    /// Counts a held request of `byte_count` bytes as a wake-up, before its destination's flow is marked
+    /// ready. Beyond [`WAKE_UP_SHARE`] it ranks with the floor, so that it delays no active session's request.
+    pub fn record_released_request(&mut self, id: FlowId, byte_count: usize, now: Instant) {
+        if !self.wake_ups.admit_circuit(byte_count, self.rate, now) {
+            self.flows[id.0].setup_bytes = byte_count.min(WAKE_UP_BYTES);
+        }
     }
 }
 

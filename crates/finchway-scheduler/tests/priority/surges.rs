@@ -90,3 +90,43 @@ fn a_receipt_that_is_queued_before_a_transfer_is_not_its_first_cell() {
         ]
     );
 }
+
+/// Returns how many of the queued flows are low-rate, and serves all.
+fn count_low_rate_flows(scheduler: &mut Scheduler<usize>, ids: &[FlowId], now: Instant) -> usize {
+    let urgencies = ids.iter().map(|_| {
+        let (index, urgency) = select_flow(scheduler, now);
+        scheduler.record_service(ids[index], CELL_SIZE, Backlog::Empty, now);
+        urgency
+    });
+    (urgencies.filter(|&urgency| urgency == Urgency::Interactive)).count()
+}
+
+#[test]
+fn a_delayed_acknowledgement_does_not_exempt_a_circuit_from_the_limit_on_wake_ups() {
+    let (mut scheduler, ids, mut now) = create_idle_circuits(300);
+    for &id in &ids {
+        scheduler.record_service(id, CELL_SIZE, Backlog::Empty, now);
+    }
+    now += Duration::from_secs(1);
+    for &id in &ids {
+        enqueue_cell(&mut scheduler, id, Demand::Low, now);
+    }
+    let low_rate_count = count_low_rate_flows(&mut scheduler, &ids, now);
+    assert!(low_rate_count < 30, "{low_rate_count} flows were low-rate");
+}
+
+#[test]
+fn few_of_the_requests_that_are_released_together_are_low_rate() {
+    let (mut scheduler, _, now) = create_idle_circuits(0);
+    let ids = Vec::from_iter((0..300).map(|index| {
+        let id = scheduler.add_flow(0, FlowClass::Destination, index);
+        scheduler.record_released_request(id, CELL_SIZE, now);
+        enqueue_cell(&mut scheduler, id, Demand::Low, now);
+        id
+    }));
+    let low_rate_count = count_low_rate_flows(&mut scheduler, &ids, now);
+    assert!(
+        (1..30).contains(&low_rate_count),
+        "{low_rate_count} flows were low-rate"
+    );
+}

@@ -33,6 +33,9 @@ impl Sessions {
                 && let Some(connection) = &mut stream.connection
             {
                 let request_bytes = stream.receiver.get_undelivered_bytes();
+                if let Some(flow) = connection.get_flow() {
+                    (context.scheduler).record_released_request(flow, request_bytes, context.now);
+                }
                 let (input, socket) = connection.split_paced_input();
                 input.set_memory_share(context.memory.get_spare_window_bytes(Charge::default()));
                 (context.ingress.servers).release_request(

@@ -310,3 +310,23 @@ fn irregular_requests_with_small_answers_do_not_wait_on_a_slow_line() {
         assert_eq!(max_wait, Some(&0), "waits in milliseconds: {waits:?}");
     });
 }
+
+/// Otherwise a receipt could leave as the first cell of the transfer, whose data would then wait for 450 ms.
+#[test]
+fn the_first_segment_of_a_withdrawn_window_is_passed_on_at_once() {
+    let mut exit = Exit::with_privilege(true);
+    let keys = [(); 300].map(|()| exit.send_request(10, ENDLESS));
+    let mut segment_count = 0;
+    for _ in 0..700 {
+        exit.run_for(1);
+        for stream in keys.map(|key| &exit.streams[key]) {
+            if stream.request_window_bytes < 2 * SEGMENT_PAYLOAD_BYTES
+                && stream.received_bytes == SEGMENT_PAYLOAD_BYTES
+            {
+                segment_count += 1;
+                assert_eq!(stream.input.get_pending_bytes(), 0);
+            }
+        }
+    }
+    assert_ne!(segment_count, 0);
+}
