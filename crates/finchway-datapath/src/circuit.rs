@@ -1,6 +1,7 @@
 //! A *channel* is one circuit on one link. A relay forwards between two channels, which may belong
 //! to different engines. Where a circuit ends, a multiplexer connects its channel to streams.
 
+pub(crate) mod answer_surge;
 pub(crate) mod cell_queue;
 pub(crate) mod channel;
 pub(crate) mod input_filter;

@@ -20,6 +20,7 @@ use foldhash::HashMap;
 
 use crate::{
     circuit::{
+        answer_surge::AnswerSurge,
         input_filter::{InputFilter, UNREQUESTED_PROBE_BURST},
         monitor::Monitor,
         send_queue::SendQueue,
@@ -98,6 +99,9 @@ pub(crate) struct Multiplexer {
     pub monitor: Monitor,
     pub input_filter: InputFilter,
     pub send_queue: SendQueue,
+    pub answer_surge: AnswerSurge,
+    /// Until when all streams of `send_queue` wait for the end of `answer_surge`.
+    pub deferred_until: Option<Instant>,
     resets: VecDeque<(StreamId, ResetReason)>,
     /// Used by the client only, like `far_end`.
     next_stream_id: u32,
@@ -133,6 +137,8 @@ impl Multiplexer {
             monitor: Monitor::new(is_client, now),
             input_filter: InputFilter::default(),
             send_queue: SendQueue::new(now),
+            answer_surge: AnswerSurge::default(),
+            deferred_until: None,
             resets: VecDeque::new(),
             next_stream_id: 0,
             far_end: None,
@@ -171,7 +177,9 @@ impl Multiplexer {
     }
 
     pub fn has_messages(&self) -> bool {
-        !self.send_queue.is_empty() || self.has_resets() || self.monitor.has_messages()
+        (!self.send_queue.is_empty() && self.deferred_until.is_none())
+            || self.has_resets()
+            || self.monitor.has_messages()
     }
 
     /// Takes a cell of either direction. A client times the queue of bulk that other streams share.

@@ -37,6 +37,9 @@ const MAX_DATA_HEADER_BYTES: usize = 10;
 const MAX_STREAM_OVERHEAD_BYTES: usize = 64;
 const MAX_CIRCUIT_OVERHEAD_BYTES: usize = 64;
 
+/// An answer of up to this size is not deferred during a surge.
+const MAX_SMALL_ANSWER_BYTES: usize = 4 * 1024;
+
 const SMALL_CELLS_PER_LARGE_CELL: usize = CellSize::Large.to_bytes() / CellSize::Small.to_bytes();
 
 impl Sessions {
@@ -53,6 +56,12 @@ impl Sessions {
         let is_bulk = context.scheduler.is_bulk(forwarder[channel].flow, now);
         if let Some(multiplexer) = forwarder.get_multiplexer(channel) {
             multiplexer.send_queue.insert_stream(key, recent_bytes, now);
+            if !multiplexer.is_client()
+                && recent_bytes == 0
+                && self.streams[key].get_sendable_bytes() > 0
+            {
+                multiplexer.answer_surge.record_answer(now);
+            }
             multiplexer.monitor.prober.expect_write(now);
             if is_bulk {
                 multiplexer.monitor.prober.expect_bulk(now);
@@ -298,6 +307,32 @@ impl Sessions {
         }
     }
 
+    /// Defers a bulk circuit's streams during a surge, if each has sent the start of a large answer.
+    fn update_deferral(
+        &self,
+        key: ChannelKey,
+        forwarder: &mut Forwarder,
+        context: &Context,
+    ) -> Option<Instant> {
+        let (flow, now) = (forwarder[key].flow, context.now);
+        let multiplexer = forwarder.get_multiplexer(key)?;
+        let may_wait = |key| {
+            let stream = &self.streams[key];
+            let recent_bytes = stream.traffic.compute_recent_bytes(now);
+            recent_bytes > 0
+                && recent_bytes + stream.get_sendable_bytes() > MAX_SMALL_ANSWER_BYTES
+                && (stream.attachment.as_ref()).is_some_and(|attachment| !attachment.is_opening())
+        };
+        let (queue, round_trip) = (
+            &multiplexer.send_queue,
+            multiplexer.monitor.prober.get_round_trip(),
+        );
+        multiplexer.deferred_until = (multiplexer.answer_surge.find_end_time(round_trip, now))
+            .filter(|_| context.scheduler.is_bulk(flow, now))
+            .filter(|_| !queue.is_empty() && queue.iter().all(may_wait));
+        multiplexer.deferred_until
+    }
+
     /// Tells the scheduler if the circuit's end has messages, and the credit for a cell.
     pub fn schedule_messages(
         &mut self,
@@ -305,8 +340,11 @@ impl Sessions {
         forwarder: &mut Forwarder,
         context: &mut Context,
     ) {
+        let deferred_until = self.update_deferral(key, forwarder, context);
         let channel = &forwarder[key];
-        if channel.get_backlog() == Backlog::Ready {
+        if let Some(time) = deferred_until.filter(|_| channel.get_backlog() == Backlog::Empty) {
+            context.scheduler.defer_flow(channel.flow, time);
+        } else if channel.get_backlog() == Backlog::Ready {
             match self.compute_coalescing_deadline(channel, context) {
                 Some(deadline) => context.scheduler.defer_flow(channel.flow, deadline),
                 None => context.scheduler.mark_ready(channel.flow, context.now),
@@ -330,7 +368,11 @@ impl Sessions {
         {
             self.prefetch_stream(stream, forwarder);
         }
-        while result.is_ok() && turn.has_room(&forwarder[key]) {
+        loop {
+            self.update_deferral(key, forwarder, context);
+            if result.is_err() || !turn.has_room(&forwarder[key]) {
+                break;
+            }
             let size = self.select_cell_size(&forwarder[key], quantum, context);
             let range = turn.encode_cell_header(&forwarder[key], size.to_bytes(), output);
             output[range.clone()].fill(0);
