@@ -7,6 +7,7 @@ mod fetch;
 mod instance;
 mod join;
 mod lane;
+mod placement;
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -22,7 +23,7 @@ use finchway_protocol::{
     identity::Identity,
     reason::ResetReason,
 };
-use finchway_transport::{MAX_STREAMS_PER_CIRCUIT, StreamEvent};
+use finchway_transport::StreamEvent;
 use futures_util::future::OptionFuture;
 use tokio::{
     sync::mpsc::{self, UnboundedReceiver, UnboundedSender},
@@ -63,8 +64,6 @@ const MAX_FETCH_DELAY: Duration = Duration::from_secs(15);
 const MAX_CATCH_UP_FETCH_DELAY: Duration = Duration::from_secs(4);
 /// A request fails early once this many fetches have found nothing new. One store may be outdated.
 const MIN_FUTILE_FETCH_COUNT: u32 = 2;
-/// Leaves room on a circuit for the streams of another lane that has lost its own.
-const MAX_LANE_STREAMS: usize = MAX_STREAMS_PER_CIRCUIT / 2;
 const MAX_BATCH_SIZE: usize = 256;
 
 type LaneId = u64;
@@ -84,6 +83,8 @@ struct SessionStream {
     /// The instance that may have the stream.
     instance: Option<OnionPublicKey>,
     is_bulk: bool,
+    /// The stream has no backlog, and waits behind other streams' cells on its present circuit.
+    is_blocked: bool,
     /// The stream has opened or sent data, so it waits for its instance as long as that keeps it.
     may_resume: bool,
     has_opened: bool,
@@ -220,6 +221,7 @@ impl Session {
                     attach_count: 0,
                     instance: None,
                     is_bulk: false,
+                    is_blocked: false,
                     may_resume: false,
                     has_opened: false,
                     waiting_since: Some(now),
@@ -279,6 +281,8 @@ impl Session {
             }
             StreamEvent::SustainedBulk => stream.is_bulk = true,
             StreamEvent::LowRate => stream.is_bulk = false,
+            StreamEvent::Blocked => self.set_blocking(id, true, now),
+            StreamEvent::Backlogged => self.set_blocking(id, false, now),
             _ => {}
         }
     }
@@ -383,27 +387,9 @@ impl Session {
                 self.finish_stream(id, Err(error));
                 continue;
             }
-            let Some(instance) = stream.instance.or(self.current_instance) else {
-                continue;
-            };
-            let is_bulk = stream.is_bulk;
-            let is_suitable = |lane: &Lane| lane.instance == instance && lane.is_bulk == is_bulk;
-            if stream
-                .lane_id
-                .is_some_and(|lane_id| is_suitable(&self.lanes[&lane_id]))
-            {
-                continue;
+            if let Some(instance) = stream.instance.or(self.current_instance) {
+                self.assign_lane(id, instance, &mut stream_counts, clock.now);
             }
-            let has_room = |lane_id| {
-                stream_counts
-                    .get(&lane_id)
-                    .is_none_or(|count| *count < MAX_LANE_STREAMS)
-            };
-            let lane_id = self.obtain_lane(instance, is_bulk, has_room, clock.now);
-            *stream_counts.entry(lane_id).or_default() += 1;
-            self.streams
-                .entry(id)
-                .and_modify(|stream| stream.lane_id = Some(lane_id));
         }
     }
 
@@ -451,26 +437,6 @@ impl Session {
         self.instances[key].have_all_entries_failed() && !self.has_circuit_to(key)
     }
 
-    fn obtain_lane(
-        &mut self,
-        instance: OnionPublicKey,
-        is_bulk: bool,
-        has_room: impl Fn(LaneId) -> bool,
-        now: Instant,
-    ) -> LaneId {
-        let mut lanes = self.lanes.iter();
-        let lane = lanes.find(|(id, lane)| {
-            lane.instance == instance && lane.is_bulk == is_bulk && has_room(**id)
-        });
-        if let Some((id, _)) = lane {
-            return *id;
-        }
-        self.next_id += 1;
-        self.lanes
-            .insert(self.next_id, Lane::new(instance, is_bulk, now));
-        self.next_id
-    }
-
     fn update_lanes(&mut self, clock: &mut Clock) {
         let mut needs_resume = HashMap::<_, bool>::new();
         for stream in self.streams.values() {
@@ -484,8 +450,9 @@ impl Session {
         if let Some(current) = self
             .current_instance
             .filter(|_| needs_resume.keys().any(is_lost))
+            && let Some(lane_id) =
+                self.obtain_lane(current, false, false, &HashMap::new(), clock.now)
         {
-            let lane_id = self.obtain_lane(current, false, |_| true, clock.now);
             needs_resume.entry(lane_id).or_default();
         }
         self.failed_hops
@@ -594,7 +561,7 @@ impl Session {
             if stream.attach_count == 0 {
                 let _ = stream.commands.send(StreamCommand::ReplyEarly);
             }
-            stream.instance = Some(lane.instance);
+            (stream.instance, stream.is_blocked) = (Some(lane.instance), false);
             stream.attach_count += 1;
             let label = self.lanes.values().find_map(|lane| lane.create_label(id));
             let label = label.expect("a lane has the circuit");

@@ -1,4 +1,4 @@
-//! A lane: a primary circuit and its standby, for a session's bulk streams or for its other ones.
+//! A lane: a primary circuit and its standby, for some of a session's bulk streams or of its other ones.
 
 use std::{
     sync::{
@@ -22,6 +22,8 @@ use crate::{
 const STANDBY_DELAY: Duration = Duration::from_millis(250);
 /// How long a lane without streams keeps its circuits.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long new streams avoid a lane in which one was blocked.
+const CONGESTION_DURATION: Duration = Duration::from_secs(4);
 /// A paused relay answers nothing, so another build races one that takes twice as long as the latest
 /// join, and at least this long.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -112,6 +114,10 @@ pub struct Lane {
     circuits: Vec<LaneCircuit>,
     /// The primary and the standby that know of each other.
     pair: Option<[CircuitId; 2]>,
+    /// When a stream was last blocked by the queue of one of the circuits.
+    congested_at: Option<Instant>,
+    /// All streams that have been assigned to the lane, also those that have left.
+    total_stream_count: usize,
     is_used: bool,
     /// When `is_used` last changed.
     change_time: Instant,
@@ -130,6 +136,8 @@ impl Lane {
             is_bulk,
             circuits: Vec::new(),
             pair: None,
+            congested_at: None,
+            total_stream_count: 0,
             is_used: false,
             change_time: now,
             stall_timeout: INITIAL_STALL_TIMEOUT,
@@ -143,6 +151,28 @@ impl Lane {
     pub fn get_primary(&self) -> Option<(CircuitId, &Arc<Circuit>)> {
         let mut circuits = self.circuits.iter();
         circuits.find_map(|circuit| Some((circuit.id, circuit.get_open_handle()?)))
+    }
+
+    pub fn has_circuit(&self, id: Option<CircuitId>) -> bool {
+        self.circuits.iter().any(|circuit| Some(circuit.id) == id)
+    }
+
+    pub fn record_stream(&mut self) {
+        self.total_stream_count = self.total_stream_count.saturating_add(1);
+    }
+
+    /// Returns whether the cells in the circuits can belong to more than one stream.
+    pub fn is_shared(&self) -> bool {
+        self.total_stream_count > 1
+    }
+
+    pub fn record_congestion(&mut self, now: Instant) {
+        self.congested_at = Some(now);
+    }
+
+    /// Returns when a stream was last blocked here, if that was within [`CONGESTION_DURATION`].
+    pub fn get_congestion_time(&self, now: Instant) -> Option<Instant> {
+        (self.congested_at).filter(|time| now - *time < CONGESTION_DURATION)
     }
 
     pub fn create_label(&self, id: CircuitId) -> Option<CircuitLabel> {
