@@ -52,3 +52,32 @@ Some then move to another of the four circuits, whose queue nobody has reported 
 
 We let a blocked stream skip circuits with over 64 streams. That gave 993, 1,177 and 1,215 ms, so it was not kept.
 What stands in the way is the size of those first flights: the exit had sent 18 to 29 kB of each late stream before the client received any of it.
+
+### First cells first
+
+The histories of one such run gave this timeline, in ms after the requests:
+
+| Time | Event |
+|--:|---|
+| 100 to 250 | The requests reach the exit, spread by the client's uplink of 10 Mbit/s and its cold congestion window |
+| 430 | The exit has sent up to 1,536 cells on a circuit, of which the client has about 256. Each hop grants three times what it has drained, so credit multiplies toward the exit |
+| 300 to 700 | Both of the client's links nearly stop, probably after its FIFO has overflowed. The first second carries 19 Mbit/s |
+| 400 to 580 | The streams without a byte count as blocked, and move |
+| 800 to 1,080 | Their first bytes arrive, some after a second move |
+
+So the exit's round robin was fair only among the streams whose requests it already had. Behind a slow exit the backlog stays there, which is why the first two rows above never missed.
+
+| Option | Longest gap, three or four seeds | Goodput of the first 3 s, Mbit/s |
+|---|---|---|
+| Before | 1,078 to 1,354 | 28 to 32 |
+| Smaller stream windows on a crowded circuit | Not built. They would have to be about 4 kB, and be chosen at the open | |
+| An end-to-end window for a crowded circuit, opened by receipts | Not built. Receipts wait behind uploads, and every doubling costs a round trip | |
+| Once 32 answers have started, each large one sends only its first cell, until half a round trip passes without another | 381 to 436 | 37 to 38 |
+| The same, once 32 answers have exceeded 4 kB | 1,175 to 1,355 | 29 to 32 |
+| **The same as the first, but only on a circuit that is bulk** | 381 to 489 | 37 to 39 |
+
+The second variant was meant to spare a large message among many small ones. By the time it acted, too much had been sent. The circuit's class gives that protection without the delay.
+No stream moves any more, which explains the goodput: the 283 moves of the traced run had repeated their queued bytes.
+
+The rule acts only in the first 300 ms after half a second without a new answer. Without that bound, a client with 128 loops of requests would be deferred again and again.
+It costs a page with over 32 simultaneous large answers up to half a round trip, or 300 ms if further requests keep arriving. That cost is calculated, not measured.

@@ -52,8 +52,11 @@ impl Engine {
                     panic!("a stream's circuit does not end here")
                 };
                 assert_eq!(multiplexer.streams.get(&attachment.id), Some(&key));
+                let flow = self.forwarder[attachment.channel].flow;
+                let is_deferred = multiplexer.deferred_until.is_some()
+                    && self.context.scheduler.is_scheduled(flow);
                 assert!(
-                    !stream.has_messages() || multiplexer.has_messages(),
+                    !stream.has_messages() || multiplexer.has_messages() || is_deferred,
                     "a stream's messages are not scheduled"
                 );
             }
