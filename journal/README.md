@@ -104,6 +104,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [link-version-4](link-version-4.md): Explicit tags and negotiated extensions.
 - [hop-roles](hop-roles.md): Roles in place of positions, and a far end that dials.
 - [hidden-services](hidden-services.md): Gateways, joined circuits and sessions.
+- [service-lanes](service-lanes.md): Short transfers that share a session.
 - [service-directory](service-directory.md): Names, descriptors and stores.
 - [control-protocol](control-protocol.md): What stem and OnionShare need of Tor's control protocol.
 - [hidden-services-review](hidden-services-review.md): An independent review, and how a service could find a client's guard.

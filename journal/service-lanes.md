@@ -23,7 +23,7 @@ Each row adds to the previous one. The runs are in virtual time on Linux 6.12, w
 | A lane without streams counts as drained, and new streams take the lane with the fewest | 4 | 523 to 1,231 | 153 to 240 | 2.5 to 3.2 | 411 to **1,408** |
 | At most eight lanes | 5 | 437 to 749 | 150 to 156 | 1.8 to 4.1 | 411 to **1,407** |
 | **A lone stream does not move**: its lane becomes the bulk one, and only a shared lane blocks | 6 | 373 to 808 | 148 to 161 | 2.3 to 3.8 | 306 to 418 |
-FRESH
+
 Four lanes did not suffice, because the four transfers held them all. So the limit remains for a session with more than about eight simultaneous short transfers.
 
 The long gaps of the other client were not expected. They all fell on the moment, 3 s into a download, at which it moved from its session's first lane to a bulk one.
