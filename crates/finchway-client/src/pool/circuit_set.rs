@@ -146,7 +146,7 @@ impl CircuitSet {
         let hedge_time = self.find_unresolved_stall().and_then(|circuit| {
             let round_trip = circuit.round_trip.unwrap_or(circuit.build_duration / 2);
             let time = (self.third_circuit).compute_hedge_time(circuit.stalled_at?, round_trip);
-            // Streams that have used up their moves could not take a third circuit.
+            // A congested far end provokes moves up to their limit, and a hedge would not help.
             Some(self.move_limit.compute_ready_time(1.0, time))
         });
         if self.has_healthy_primary() && !self.has_two_stalls() {
@@ -332,11 +332,11 @@ impl CircuitSet {
             primary.active_at = Some(now);
         }
         let previous_id = self.primary.as_ref().map(|primary| primary.id);
+        let is_third_circuit = new_circuit.is_some()
+            && self.has_two_stalls()
+            && self.third_circuit.record_circuit(now);
         if new_circuit.is_some() {
             self.third_circuit.end_hedge();
-            if self.has_two_stalls() {
-                self.third_circuit.record_circuit(now);
-            }
             self.stall_overdue_circuits(now);
         }
         let circuits = [self.primary.take(), self.standby.take(), new_circuit];
@@ -345,8 +345,9 @@ impl CircuitSet {
             return circuits;
         }
         let is_delayed = now < self.move_time;
-        let may_move =
-            previous_id.is_none() || (!is_delayed && self.move_limit.get_tokens(now) >= 1.0);
+        // Third circuits have their own limit. Moves between the two stalled ones may have used up this one.
+        let has_move = is_third_circuit || self.move_limit.get_tokens(now) >= 1.0;
+        let may_move = previous_id.is_none() || (!is_delayed && has_move);
         if may_move {
             let return_route = self
                 .home_route

@@ -59,8 +59,9 @@ impl ThirdCircuitLimit {
         std::mem::take(&mut self.is_hedging)
     }
 
-    /// Records that a circuit was built while two others had stalled.
-    pub fn record_circuit(&mut self, now: Instant) {
-        self.next_build_time = now + MIN_INTERVAL;
+    /// Records that a circuit was built while two others had stalled. Returns whether it is the first
+    /// in [`MIN_INTERVAL`].
+    pub fn record_circuit(&mut self, now: Instant) -> bool {
+        std::mem::replace(&mut self.next_build_time, now + MIN_INTERVAL) <= now
     }
 }

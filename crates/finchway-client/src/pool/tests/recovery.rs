@@ -226,6 +226,20 @@ fn overdue_transfer_moves_to_a_third_circuit_and_not_to_its_silent_standby() {
 }
 
 #[test]
+fn move_to_a_third_circuit_does_not_wait_for_the_move_limit() {
+    let mut simulation = start_with_stream();
+    let primary_id = simulation.streams[0].circuit_id.unwrap();
+    simulation.send_circuit_event(0, STALLED);
+    let responsive = CircuitEvent::Health(CircuitHealth::Responsive);
+    simulation.send_event(Event::Circuit(primary_id, responsive));
+    simulation.send_circuit_event(0, STALLED);
+    assert_eq!(simulation.streams[0].circuit_id, Some(primary_id));
+    simulation.send_circuit_event(0, STALLED);
+    simulation.advance_time(0.5);
+    assert_ne!(simulation.streams[0].circuit_id, Some(primary_id));
+}
+
+#[test]
 fn hedges_are_rate_limited() {
     let mut simulation = report_unresolved_stall(300, CircuitHealth::Overdue);
     simulation.send_circuit_event(0, CircuitEvent::Health(CircuitHealth::Responsive));
