@@ -131,7 +131,7 @@ impl WindowWithdrawer {
 
     /// Returns the engine's view of `socket`, whose window it can withdraw.
     pub fn wrap_socket(&self, socket: TcpStream) -> Socket {
-        Arc::new(LendableSocket::new(socket, self.clone()))
+        LendableSocket::new(socket, self.clone())
     }
 
     pub fn get_status(&self) -> WithdrawalStatus {

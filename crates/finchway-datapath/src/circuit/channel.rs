@@ -21,6 +21,7 @@ use crate::{
     history::{CellDigests, ChannelName},
     ingress::Transfer,
     memory::{Charge, MemoryAccount, Permit},
+    prefetch::prefetch_value,
     table::{Address, LinkKey},
 };
 
@@ -243,6 +244,12 @@ impl Channel {
         self.permit
             .as_ref()
             .is_none_or(|permit| permit.allows_streams())
+    }
+
+    pub fn prefetch_end(&self) {
+        if let Role::End(multiplexer) = &self.role {
+            prefetch_value(&**multiplexer);
+        }
     }
 
     pub fn get_backlog(&self) -> Backlog {

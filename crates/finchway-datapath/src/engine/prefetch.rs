@@ -8,7 +8,7 @@ use crate::{
     circuit::channel::{Channel, Role},
     egress::FlowOwner,
     socket::table::SocketOwner,
-    table::{ChannelKey, LinkKey},
+    table::{ChannelKey, LinkKey, StreamKey},
 };
 
 /// Fewer links stay in the cache.
@@ -26,6 +26,8 @@ impl Engine {
             self.context.egress.prefetch_socket(index);
             self.context.ingress.prefetch_link(index);
             self.context.scheduler.prefetch_socket(index);
+        } else if let Some(SocketOwner::Stream(key)) = self.context.sockets.get_owner(index) {
+            self.sessions.prefetch_state(key);
         }
     }
 
@@ -77,6 +79,15 @@ impl Engine {
         }
     }
 
+    /// Like [`Self::prefetch_link_visits`]. A stream's visit takes longer than a cache miss.
+    pub(super) fn prefetch_stream_visits(&self, later_keys: &[StreamKey]) {
+        if let [first, second, third, ..] = *later_keys {
+            self.sessions.prefetch_state(third);
+            self.sessions.prefetch_stream(second, &self.forwarder);
+            self.sessions.prefetch_socket(first);
+        }
+    }
+
     fn prefetch_write(&self, socket: usize) {
         let scheduler = &self.context.scheduler;
         self.context.egress.prefetch_socket(socket);
@@ -86,6 +97,7 @@ impl Engine {
         }
         if let Some(channel) = (scheduler.peek_flow(socket)).and_then(|id| self.find_channel(id)) {
             channel.queue.prefetch_batches();
+            channel.prefetch_end();
             if let Role::Forwarding(other) = channel.role
                 && other.worker == self.context.index
             {

@@ -5,7 +5,7 @@ use std::{
     net::{SocketAddr, TcpStream},
     os::fd::{AsFd, BorrowedFd, RawFd},
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering},
     },
     time::Instant,
@@ -17,14 +17,11 @@ use finchway_scheduler::TcpSample;
 use super::{WindowWithdrawer, repair::UNCHANGED_WINDOW};
 use crate::linux_socket::LinuxSocket;
 
+/// One allocation, since each is a cache miss at a busy exit.
 #[derive(Debug)]
 pub(super) struct LendableSocket {
-    shared: Arc<SharedSocket>,
+    this: Weak<Self>,
     withdrawer: WindowWithdrawer,
-}
-
-#[derive(Debug)]
-struct SharedSocket {
     socket: LinuxSocket,
     is_lent: AtomicBool,
     /// The result of the latest change.
@@ -33,7 +30,7 @@ struct SharedSocket {
 
 /// A lent socket. It stays open until it is returned, even if its stream closes.
 pub(super) struct WindowChange {
-    shared: Arc<SharedSocket>,
+    shared: Arc<LendableSocket>,
     pub window_bytes: u32,
     pub is_restoration: bool,
     pub requested_at: Instant,
@@ -53,22 +50,23 @@ impl WindowChange {
 }
 
 impl LendableSocket {
-    pub fn new(socket: TcpStream, withdrawer: WindowWithdrawer) -> Self {
-        let shared = Arc::new(SharedSocket {
+    pub fn new(socket: TcpStream, withdrawer: WindowWithdrawer) -> Arc<Self> {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            withdrawer,
             socket: LinuxSocket(socket),
             is_lent: AtomicBool::new(false),
             has_succeeded: AtomicBool::new(false),
-        });
-        Self { shared, withdrawer }
+        })
     }
 
     fn start_change(&self, window_bytes: usize, is_restoration: bool) -> bool {
         if self.is_changing_window() || !self.is_connected() {
             return false;
         }
-        self.shared.is_lent.store(true, Ordering::Release);
+        self.is_lent.store(true, Ordering::Release);
         let change = WindowChange {
-            shared: self.shared.clone(),
+            shared: self.this.upgrade().expect("the caller has the socket"),
             window_bytes: window_bytes.try_into().unwrap_or(UNCHANGED_WINDOW),
             is_restoration,
             requested_at: Instant::now(),
@@ -80,7 +78,7 @@ impl LendableSocket {
     fn get_unlent_socket(&self) -> io::Result<&LinuxSocket> {
         match self.is_changing_window() {
             true => Err(ErrorKind::WouldBlock.into()),
-            false => Ok(&self.shared.socket),
+            false => Ok(&self.socket),
         }
     }
 }
@@ -99,17 +97,17 @@ impl SocketIo for LendableSocket {
     }
 
     fn is_changing_window(&self) -> bool {
-        self.shared.is_lent.load(Ordering::Acquire)
+        self.is_lent.load(Ordering::Acquire)
     }
 
     fn has_changed_window(&self) -> bool {
-        !self.is_changing_window() && self.shared.has_succeeded.load(Ordering::Relaxed)
+        !self.is_changing_window() && self.has_succeeded.load(Ordering::Relaxed)
     }
 
     /// The engine takes `WouldBlock` from a failed socket for the end of its input. So it must not
     /// learn of a reset before it can read the data that preceded it.
     fn is_connected(&self) -> bool {
-        self.is_changing_window() || self.shared.socket.is_connected()
+        self.is_changing_window() || self.socket.is_connected()
     }
 
     fn read(&self, buffer: &mut [u8]) -> io::Result<usize> {
@@ -127,46 +125,46 @@ impl SocketIo for LendableSocket {
     // Repair mode affects none of the remaining operations.
 
     fn shut_down_writes(&self) -> io::Result<()> {
-        self.shared.socket.shut_down_writes()
+        self.socket.shut_down_writes()
     }
 
     fn get_descriptor(&self) -> i32 {
-        self.shared.socket.get_descriptor()
+        self.socket.get_descriptor()
     }
 
     fn get_peer_address(&self) -> Option<SocketAddr> {
-        self.shared.socket.get_peer_address()
+        self.socket.get_peer_address()
     }
 
     fn set_option(&self, option: SocketOption) -> io::Result<()> {
-        self.shared.socket.set_option(option)
+        self.socket.set_option(option)
     }
 
     fn read_tcp_info(&self) -> io::Result<TcpSample> {
-        self.shared.socket.read_tcp_info()
+        self.socket.read_tcp_info()
     }
 
     fn read_receive_buffer_size(&self) -> io::Result<usize> {
-        self.shared.socket.read_receive_buffer_size()
+        self.socket.read_receive_buffer_size()
     }
 
     fn count_unread_bytes(&self) -> usize {
-        self.shared.socket.count_unread_bytes()
+        self.socket.count_unread_bytes()
     }
 
     fn count_receive_memory(&self) -> usize {
-        self.shared.socket.count_receive_memory()
+        self.socket.count_receive_memory()
     }
 
     fn count_unacknowledged_bytes(&self) -> io::Result<usize> {
-        self.shared.socket.count_unacknowledged_bytes()
+        self.socket.count_unacknowledged_bytes()
     }
 
     fn read_receive_window(&self) -> (usize, usize) {
-        self.shared.socket.read_receive_window()
+        self.socket.read_receive_window()
     }
 
     fn has_unanswered_probe(&self) -> bool {
-        self.shared.socket.has_unanswered_probe()
+        self.socket.has_unanswered_probe()
     }
 }

@@ -29,9 +29,10 @@ impl Sessions {
         context: &mut Context,
     ) -> Result<(), ProtocolError> {
         for cell in cells {
-            if forwarder.get(key).is_none() {
+            let Some(channel) = forwarder.get(key) else {
                 break;
-            }
+            };
+            channel.prefetch_end();
             if let Some(multiplexer) = forwarder.get_multiplexer(key)
                 && multiplexer.defer_early_cell(cell)?
             {

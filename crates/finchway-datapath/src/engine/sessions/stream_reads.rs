@@ -162,6 +162,7 @@ impl Sessions {
     ) -> bool {
         let stream = &mut *self.streams[key];
         let charge = stream.charge;
+        let stream_channel = (stream.attachment.as_ref()).map(|attachment| attachment.channel);
         let Some((connection, sender)) = split_stream(stream) else {
             return false;
         };
@@ -175,6 +176,12 @@ impl Sessions {
         let (input, unsent_bytes) = (&mut connection.input, sender.get_unsent_bytes());
         input.set_memory_share(context.memory.get_spare_window_bytes(Charge::default()));
         input.limit_growth(&*connection.io, spare_bytes);
+        let channel = stream_channel.and_then(|channel| forwarder.get(channel));
+        if let Some(channel) = channel {
+            // These loads overlap the system calls.
+            channel.prefetch_end();
+            context.scheduler.prefetch_flow(channel.flow);
+        }
         let byte_count = input.count_arrivals(&*connection.io, unsent_bytes);
         if byte_count == 0 {
             return false;
@@ -196,11 +203,7 @@ impl Sessions {
             context.statistics.record_read(byte_count);
             context.egress.record_read(index, byte_count, context.now);
         }
-        if let Some(channel) = stream
-            .attachment
-            .as_ref()
-            .map(|attachment| attachment.channel)
-        {
+        if let Some(channel) = stream_channel {
             context.scheduler.record_arrival(
                 forwarder[channel].flow,
                 byte_count,

@@ -87,6 +87,10 @@ impl Sessions {
         forwarder: &mut Forwarder,
         context: &mut Context,
     ) {
+        self.prefetch_stream(key, forwarder);
+        if let Some(attachment) = &self.streams[key].attachment {
+            forwarder.prefetch_entry(attachment.channel);
+        }
         context.unblock_socket(index);
         self.streams[key].handle_readiness(readiness);
         self.deliver_stream_data(key, forwarder, context);

@@ -357,7 +357,7 @@ impl Sessions {
     }
 
     /// Starts to load what [`Self::update_stream`] reads. At a busy exit, none of that is in the cache.
-    pub(super) fn prefetch_stream(&self, key: StreamKey, forwarder: &Forwarder) {
+    pub fn prefetch_stream(&self, key: StreamKey, forwarder: &Forwarder) {
         let Some(stream) = self.streams.get(key) else {
             return;
         };
@@ -368,6 +368,21 @@ impl Sessions {
         }
         if let Some(attachment) = stream.attachment.as_ref().filter(|to| to.is_ready) {
             forwarder.prefetch_entry(attachment.channel);
+        }
+    }
+
+    /// Starts to load what [`Self::prefetch_stream`] reads.
+    pub fn prefetch_state(&self, key: StreamKey) {
+        if let Some(stream) = self.streams.get(key) {
+            prefetch_value::<StreamState>(stream);
+        }
+    }
+
+    /// Starts to load the stream's socket. Reads what [`Self::prefetch_stream`] has loaded.
+    pub fn prefetch_socket(&self, key: StreamKey) {
+        let connection = (self.streams.get(key)).and_then(|stream| stream.connection.as_ref());
+        if let Some(socket) = connection.and_then(|connection| connection.io.get_socket()) {
+            prefetch_value(socket);
         }
     }
 
@@ -400,7 +415,6 @@ impl Sessions {
         forwarder: &mut Forwarder,
         context: &mut Context,
     ) {
-        self.prefetch_stream(key, forwarder);
         let (now, stream) = (context.now, &self.streams[key]);
         let is_quota_exhausted = context.shared.is_quota_exhausted();
         if is_quota_exhausted && stream.has_expired(|| Duration::ZERO, now) {
