@@ -67,6 +67,8 @@ pub struct Usage {
     pub burst_duration: Duration,
     /// That burst is too long or too large to be served by waiting.
     pub is_crowd: bool,
+    /// Bytes per second of bulk. In a burst, which displaces bulk, it is the rate at its start.
+    pub bulk_rate: u64,
 }
 
 impl Usage {
@@ -83,6 +85,7 @@ struct Burst {
     refused_at: Instant,
     /// The burst is a crowd once it has had as many refusals as the node has room for circuits.
     remaining_count: usize,
+    bulk_rate: u64,
 }
 
 impl Burst {
@@ -148,6 +151,11 @@ impl Ledger {
             burst_duration: (self.get_burst(now))
                 .map_or(Duration::ZERO, |burst| burst.get_duration()),
             is_crowd: self.get_burst(now).is_some_and(|burst| burst.is_crowd()),
+            bulk_rate: self.get_burst(now).map_or(
+                load.relayed_rate
+                    .saturating_sub(load.sustained_interactive_rate),
+                |burst| burst.bulk_rate,
+            ),
         }
     }
 
@@ -187,6 +195,7 @@ impl Ledger {
                     started_at: now,
                     refused_at: now,
                     remaining_count: capacity.compute_present_flow_count(),
+                    bulk_rate: usage.bulk_rate,
                 });
                 self.burst = Some(Burst {
                     refused_at: now,

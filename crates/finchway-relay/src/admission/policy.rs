@@ -403,14 +403,15 @@ fn check_pace(capacity: &Capacity, usage: &Usage, class: RequestClass) -> Result
 
 /// Returns why a node that can send `rate` does not let a new user start.
 fn select_pace_reason(capacity: &Capacity, usage: &Usage, rate: u64) -> RefusalReason {
-    // A test may show that the line is much faster than its lower bound. That is unlikely if traffic
-    // has used most of that bound for seconds, and has not raised it.
-    let awaits_test = capacity.uplink_rate.is_none() && usage.burst_duration < MAX_BURST_DURATION;
-    let is_mostly_used = 2 * usage.load.relayed_rate > rate;
-    if usage.is_crowd && (is_mostly_used || !awaits_test) {
-        RefusalReason::InteractiveLoad
-    } else if awaits_test {
+    // This reason starts a test, which may show that the line is much faster than its lower bound.
+    // Bulk raises that bound by itself, and the test's padding would only displace it.
+    if capacity.uplink_rate.is_none()
+        && usage.burst_duration < MAX_BURST_DURATION
+        && usage.bulk_rate < rate / 4
+    {
         RefusalReason::UplinkTest
+    } else if usage.is_crowd {
+        RefusalReason::InteractiveLoad
     } else {
         RefusalReason::CircuitRate
     }

@@ -275,14 +275,16 @@ fn low_rate_load_near_the_paced_rate_defers_new_circuits_and_spares() {
 }
 
 #[test]
-fn a_crowd_gets_final_refusals_at_once_if_traffic_uses_most_of_a_lower_bound() {
+fn a_lower_bound_with_bulk_starts_no_test_and_refuses_a_crowd_at_once() {
     let (mut node, new_user) = (
         create_loaded_node(80),
         create_circuit_class(Normal, HopRole::Middle),
     );
     (node.capacity.proven_rate, node.capacity.is_tested) = (node.capacity.uplink_rate.take(), true);
     count_admissions(&mut node, new_user);
-    assert_eq!(node.find_refusal(new_user), Some(UplinkTest));
+    assert_eq!(node.find_refusal(new_user), Some(CircuitRate));
+    node.load.relayed_rate /= 2;
+    node.load.sustained_interactive_rate = node.load.relayed_rate;
     (0..2).for_each(|_| _ = count_admissions(&mut node, new_user));
     assert_eq!(node.find_refusal(new_user), Some(InteractiveLoad));
 }
