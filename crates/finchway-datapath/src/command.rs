@@ -210,6 +210,8 @@ pub(crate) enum FailoverCommand {
     },
     /// The answer to `Compare` if that standby has closed.
     ForgetStandby(Address),
+    /// From a client's standby, which has answered behind its last stale cell.
+    MarkStandbyVerified,
     MarkSlow {
         standby_round_trip: Duration,
     },

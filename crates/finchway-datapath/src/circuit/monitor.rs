@@ -71,6 +71,8 @@ pub(crate) enum Finding {
     Slowdown(Duration),
     /// This standby, which has this minimum round trip, has answered faster than that circuit.
     FasterThan(Address, Duration),
+    /// This standby of that circuit has delivered its stale cells, and works.
+    Drained(Address),
 }
 
 pub(crate) struct Monitor {
@@ -347,6 +349,10 @@ impl Monitor {
         Some(self.prober.get_stall_time()? - lead)
     }
 
+    pub fn mark_standby_verified(&mut self, now: Instant) {
+        self.standby_verified_at = Some(now);
+    }
+
     /// Records that the standby, whose minimum is `standby_round_trip`, has won a comparison.
     pub fn mark_slow(&mut self, standby_round_trip: Duration, now: Instant) {
         self.standby_verified_at = Some(now);
@@ -366,8 +372,11 @@ impl Monitor {
         now: Instant,
     ) -> Result<Option<Finding>, ProtocolError> {
         self.is_suspect = false;
+        let had_stale_cells = self.prober.has_stale_cells();
         let Some(sample) = self.prober.handle_receipt(probe_count, delay_micros, now)? else {
-            return Ok(None);
+            let primary = self.protected.and_then(|(_, address)| address);
+            let is_drained = had_stale_cells && !self.prober.has_stale_cells();
+            return Ok(primary.filter(|_| is_drained).map(Finding::Drained));
         };
         self.min_round_trip = self.min_round_trip.min(sample);
         if let Some(limit) = self.comparison.take() {
@@ -763,6 +772,25 @@ mod tests {
         send_probe(&mut monitor, now);
         let finding = monitor.handle_receipt(1, 0, now + Duration::from_millis(80));
         assert!(matches!(finding, Ok(Some(Finding::FasterThan(..)))));
+    }
+
+    #[test]
+    fn standby_is_verified_by_the_receipt_behind_its_last_stale_cell() {
+        let mut now = Instant::now();
+        let mut monitor = Monitor::new(true, now);
+        let key = crate::table::Table::new().insert(());
+        monitor.protect_circuit(CircuitToken([0; 16]), Some(Address { worker: 0, key }), now);
+        monitor.prober.expect_bulk(now);
+        monitor.prober.record_stale_input(now);
+        for (probe_count, is_drained) in [(1, false), (2, true)] {
+            send_probe(&mut monitor, now);
+            now += Duration::from_millis(80);
+            if !is_drained {
+                monitor.prober.record_stale_input(now);
+            }
+            let finding = monitor.handle_receipt(probe_count, 0, now);
+            assert_eq!(matches!(finding, Ok(Some(Finding::Drained(_)))), is_drained);
+        }
     }
 
     #[test]

@@ -101,6 +101,7 @@ impl Sessions {
                 monitor.start_comparison(round_trip, has_streams, now)
             }
             FailoverCommand::ForgetStandby(standby) => monitor.forget_standby(standby),
+            FailoverCommand::MarkStandbyVerified => monitor.mark_standby_verified(now),
             FailoverCommand::MarkSlow { standby_round_trip } => {
                 monitor.mark_slow(standby_round_trip, now)
             }
@@ -188,6 +189,9 @@ impl Sessions {
                     FailoverCommand::MarkSlow { standby_round_trip },
                     context,
                 ),
+            (Some(Finding::Drained(primary)), _) => {
+                self.send_failover_command(primary, FailoverCommand::MarkStandbyVerified, context)
+            }
             (None, _) => {}
         }
         self.update_finished_streams(key, probe_count, forwarder, context);
