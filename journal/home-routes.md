@@ -154,3 +154,35 @@ So the resume point of a voluntary move now grants only 4 KiB, and the acknowled
 | 4 KiB until the confirmation | 301 to 308 | 16.4 to 17.4 |
 
 Uploads are unchanged: they already send at most 4 KiB before a confirmation, which states the far end's offset.
+
+## Three returns that never happened, or cost seconds
+
+We logged every move, with both circuits and the state of the home route.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| In seed 4035 of `random-fault`, five transfers left a restarted guard for good | The authority had unlisted the guard 0.3 s before its restart, and that list reached the clients just after their return. Leaving an *obsolete* circuit counted as no failure, so the home route stayed intact without its streams. We had suspected a long stall, and then a refused activation | Any obsolete circuit fails its route. That replaces the rule for a shutdown, and covers refused activations. The seed then recovered in 3.5 s |
+| In seed 6024, one transfer returned six times, and went back after 101 ms each time | A circuit that has carried only bulk has no round-trip sample. With two such circuits, the move's deadline was its margin alone, on a route of over 200 ms | An unmeasured circuit uses the duration of its build, which is about two round trips. The test of a reversed return had relied on those 100 ms, and now states a round trip |
+| A gap of 1.95 s in `failover`, where a download moved to the paused relay | Not reproduced. By reading, a return was voluntary only while the old circuit's input was timely. One of 139 logged returns met a late cell, and so discarded the old circuit's data. A return into a failed route then cannot be reversed | A move is voluntary unless the old circuit has stalled. A unit test shows the window: 1,832 bytes after a pause of 0.7 s |
+
+### The gaps that remain
+
+A cheaper variant of `failover` has relays of 6 Mbit/s and seven transfers. It pauses or cuts a guard every 4 to 5 s, so that each fault meets the previous one's returns.
+Before these changes, 6 of 87 gaps over 300 ms exceeded 500 ms, in three runs. After them, 14 of 135 did, in four runs, so they gained nothing there.
+
+| Gap, ms | Where the time went |
+|---|---|
+| About 390, the usual one | 105 of tolerated gap, 155 for the probe's timeout, and 110 to 130 for the move. The path's round trip is 80 |
+| 509 to 626, five times | A crowded route had raised the tolerated gap to 175 to 370 ms |
+| 1,374, once | The fault came 0.5 s after a return. The former circuit delivered stale cells for 1.3 s at its crowded rate, and was no usable standby |
+
+The first 20 s of `failover` itself had no gap over 410 ms in three runs, before these changes too.
+
+In two further gaps, of 921 and 1,180 ms, the standby had drained 303 and 201 ms before the move. The transfer waited for the next of its probes, which are 250 ms apart, and for the answer.
+The receipt behind the last stale cell now counts as that answer. The longest gaps of four runs were then 668, 562, 590 and 533 ms, after 921, 633, 1,180 and 547, and 12 of 132 exceeded 500 ms.
+That build also had [a third circuit for an overdue transfer](correlated-failures.md), and we did not measure the two apart. **The target of 500 ms is still missed**, mostly on crowded routes.
+
+Not built:
+
+- **Taking all of the old circuit's data after the confirmation too.** The gap then moves to the new circuit, whenever that is the slower one.
+- **A lower limit on the tolerated gap.** Slow lines already have false stalls without any fault.
