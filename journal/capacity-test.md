@@ -80,6 +80,7 @@ Only bytes that both leave and return within the counted 6 s count. A median of 
 An untested relay gets 1 Mbit/s once two thirds of the relays are tested. The design's cap, the tested median, would reward a slow relay for refusing tests.
 
 From a cold start, `unequal-relays` now carries 51.8 to 52.2 Mbit/s, or 83% of its maximum flow (three seeds), and 52.5 and 52.6 on two more with the rule for the authority's line. That gain is the first test's alone, since a testing network verifies no claims by default.
+At `e66f9a94` it carried 49.9, 49.9 and 51.1 Mbit/s, or 79.4 to 81.3% (three new seeds). In the slowest run, three relays of 3 Mbit/s used under a third of their lines, and one exit of 7 Mbit/s estimated its uplink at 59%. We did not bisect that.
 
 ### Sharing the line with circuits
 

@@ -123,14 +123,70 @@ With the generator's new options and a loaded phase of 40 s, before the last cha
 
 P1 and P2 held in both. In the second, the four slowest exchanges and the four longest gaps all crossed an overloaded relay. Neither run was traced.
 
+[Correlated failures](correlated-failures.md) continues with those stalls.
+
+## The maximum flow, and where the rest goes
+
+We computed max-min fair rates over the paths that the transfers of a run had. Chat and liveness take 1.0 Mbit/s of an exit with 55 chats, and a bit of payload takes 1.16 bits of its uplink.
+The figures are from one run, in which packets were 6 ms late at p99, beyond the valid 4.
+
+| | Mbit/s |
+|---|--:|
+| The exits' lines | 142 |
+| The most payload that they leave for transfers | 101 |
+| The same with the limits of guards and middles | 99 |
+| Of that, for downloads: **the maximum flow** | 90 |
+| Its mean over the 45 s, in whose first 10 the downloads start | 80 |
+| Measured from 10 s on | 65 |
+| Measured over the 45 s | 60 |
+
+So the target of 68 is 85% of the maximum, and runs reach 75 to 82%. Paths cost almost nothing. The loss is at the exits, and depends on their number of downloads:
+
+| Downloads at an exit | Exits | Use of its uplink, % | Chat's p98 over its flow's minimum, ms |
+|---|--:|--:|--:|
+| 1 to 3 | 11 | 58 to 79 | 47 to 62 |
+| 4 | 4 | 70 to 77 | 50 to 56 |
+| 5 or more | 9 | 81 to 90 | 49 to 68 |
+
+One download used 66 to 72% of `regional-exit`'s uplink, from a near server as from a distant one. A turn opens at most three segments, and only an arrival announces it.
+Two flights that arrive during one turn's wait thus become one, and few downloads cannot make up for that.
+
+### Options
+
+`regional-exit` in real time, with temporary switches. The delays are of all exchanges from 5 s on, over their flow's minimum. Packets were 2 to 4 ms late at p99, and 5 to 8 ms with five downloads.
+
+| Variant | Downloads | Runs | Mbit/s | Delay p50; p90; p99, ms |
+|---|--:|--:|--:|--:|
+| **Unchanged** | 2 | 3 | 2.73 | 10; 19; 30 |
+| Turns of up to four segments | 2 | 3 | 3.07 | 15; 25; 39 |
+| Of up to six | 2 | 3 | 3.04 | 16; 29; 50 |
+| Five, only for a turn that has waited under 3 ms | 2 | 3 | 2.75 | 11; 21; 35 |
+| A turn ignores waits under 5 ms in the schedule | 2 | 3 | 2.84 | 12; 22; 35 |
+| **Unchanged** | 5 | 3 | 3.04 | 15; 28; 45 |
+| Turns of up to four segments | 5 | 3 | 3.10 | 18; 35; 57 |
+| **Unchanged** | 4 | 8 | 2.84 | 10; 23; 48 |
+| The uplink paced at a fixed 98% of the line | 4 | 8 | 2.88 | 11; 24; 50 |
+| The downlink's limit fixed at 100%, and flights scheduled at 95% | 4 | 8 | 2.87 | 11; 23; 37 |
+| The same at 120% | 4 | 8 | 3.02 | 13; 27; 51 |
+| The same at 90% | 4 | 8 | 2.75 | 10; 21; 39 |
+| A turn waits for a gap that fits most of its flight | 4 | 8 | 2.72 | 9; 19; 35 |
+| Chat's answers reserve twice their time | 4 | 8 | 2.59 | 9; 21; 38 |
+
+The p99 of a row varies by about 10 ms with the host. By the p90, **the variants lie near one curve**, on which 5% of goodput costs about 3 ms. We kept none.
+
+We had expected the estimators to cost most. But telling the exit either rate gained under 3%, and so did a threefold threshold for the downlink's queue.
+Four segments only at exits with few downloads would gain about 4 Mbit/s, by calculation, and raise their delay to that of the others. But four take 23 ms of a 2 Mbit/s line, so the rule could apply only from about 5 to 9 Mbit/s, and the delay already misses its target.
+
+**The slowest exchanges of the first 15 s meet a download's start.** In the run above, 11 of the slowest 14 began within 0.6 s of a download's first byte at their exit, and all 6 to 10 s into the load, when the exits are nearly full.
+Such exchanges had a p99 of 90 ms, and the others of that period 63.
+
 ## What stands in the way
 
 - **Delay and goodput now trade against each other at the exit's downlink.** Scheduling flights at 82% of the limit in place of 95% took about 3 ms from each of its two crossings, and 5% from the downloads.
   Chat's answers take a tenth of that line, arrive unpaced, and come too late for a distant server's turn to yield. A turn of three segments is itself 7 ms.
-- **The downlink's limit averages 90% of the line**, probably because those bursts look like a queue to its estimator.
+- **Linux announces a window only with the ACK of an arrival**, so an exit cannot pace a server in steps smaller than the flights that reach it.
 - **Each download starts with ten segments**, which queue for up to 24 ms. No window may be smaller without cutting replies.
 - **A refusal crosses the same queues.** One crossing of an exit's downlink has a p99 of 14 ms, which is already above the target.
-- **A stream that loses its standby too** builds a new circuit over round trips of up to 0.7 s. We suspect that for the stalls of 3.5 s.
 
 ## Wrong guesses
 
