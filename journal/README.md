@@ -36,6 +36,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [waking-streams](waking-streams.md): Why streams that wake together stalled or delayed chat, and why pages waited at a full exit.
 - [busy-exit](busy-exit.md): Pages through a saturated exit, why its streams failed at 1 Gbit/s, its CPU time, its limits, and which window rules matter.
 - [window-helper](window-helper.md): The privileged process that withdraws a window.
+- [rising-limits](rising-limits.md): Why limits of servers and links stayed low after a fault, and how they return.
 - [bandwidth-controller](bandwidth-controller.md): One downlink controller for all workers, and limits that rise again.
 - [bottleneck-classifier](bottleneck-classifier.md): One classifier of delay for both directions: slow clients, false delay and hidden delay.
 - [policers](policers.md): Lines that drop packets without a queue.

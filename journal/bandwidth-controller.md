@@ -43,6 +43,8 @@ If it shows at 10 Gbit/s, a worker can lease tokens for a whole tick and batch i
 
 ## Limits that could only fall
 
+[Later work](rising-limits.md) extends this to the limits of single sources.
+
 A dip of an exit's downlink to a tenth for 5 s left its downloads at 0.6 of 12 Mbit/s for good (`exit-downlink-dip`). There were three separate causes.
 
 1. **The probe rose only while the input was within 6% of the limit**, but servers leave up to 10% of it unused beside chat. The probe now also rises while turns wait for the bucket
