@@ -66,7 +66,7 @@ the bytes, the writes and the reads. One run then resolves 1%.
 |---|---|---|---|
 | Prefetch the state of all links that have an event, before handling the first | -13 ± 4 of 490 ms/s | -16 ± 5 of 780 | yes |
 | Prefetch the next five writes' state before each system call, one dependent load per write | -5 ± 4 | -10 ± 5 | yes |
-| Also what keys and maps point to, which takes the one `unsafe` load of `prefetch.rs` | -11 ± 4 | -3 ± 5 | yes |
+| Also what keys and maps point to, which takes an `unsafe` load in assembly | -11 ± 4 | -3 ± 5 | [until `fc6c16b4`](#a-second-attempt) |
 | Prefetch links in the downlink's reports | -5 ± 4 | 0 ± 5 | yes |
 | Prefetch the other channel and its flow while a cell is opened | +2 ± 4 | | no |
 | No urgent division among 128 or more links | +3 ± 4. We had guessed 100 divisions a second, and counted 19 | | no |
@@ -103,11 +103,50 @@ Nothing above helps them. `374f6825` and 0.3.0 ran at the same time on the idle 
 
 At 50 Mbit/s the cost is [per wake-up](tick.md), and no function of ours has 2% of a profile. Flat out, a profile has 13% in storing cells and loading them again, because the queues exceed the cache.
 
+## A second attempt
+
+Shares are from a profile of the 40% scenario, before the change. We measured only the sum of the first five rows.
+
+| Change | Share of the time that it addresses | Kept |
+|---|--:|---|
+| A socket's first three flows are inline, instead of in a tree | 1.3% | yes |
+| A forwarded channel without keys, credit or cells to release skips four of five maintenance visits | About 1.5% | yes |
+| The maintenance sweeps prefetch the next links and channels | About 1% | yes |
+| `send` instead of `sendmsg` for one buffer | 0.6% | yes |
+| No `unsafe` prefetch of keys and maps. Their crates reveal no address, so safe code has no equivalent | It had saved about 1% | yes |
+| Skipping idle links in the sweep | Nearly none, by calculation: a busy relay's link has ten events a second | not built |
+| Half as many checks of the send queue | 0.5% | not built: it moves a term of P2's five seconds |
+
+The builds below ran at the same time on a 32-core AMD EPYC guest, one run in each cell. **Its host withheld up to 4.5 CPUs, so these are comparisons and no results**: the busy worker was saturated at 73 to 76% of the line, and 0.3.0's run missed an `emulation` target.
+
+| | 0.3.0 | Before | After | After, with fat link-time optimization |
+|---|--:|--:|--:|--:|
+| `busy-guard:symmetric`, ns per byte | 15.1 | 12.1 | 11.8 | 11.4 |
+| `symmetric-50`, ns per byte | 140 | 150 | 157 | 145 |
+| The same in a quieter period | 117 | | | 108 |
+| `cpu-bound`, Gbit per CPU-second | 1.69 | 1.43 | 1.58 | 1.71 |
+| Build time, s | 204 | 251 | 251 | 696 |
+
+In the quieter period the middle took 1.00 core for 80% of its line, and the forwarder 0.45 for 813 Mbit/s.
+In the worst period, two of four middles had downloads that never moved. We kept no logs; a relay that is short of CPU refuses circuits.
+
+**Only the packaged daemon gets fat link-time optimization**, through the profile `packaged`. In the profile `release` it would add seven minutes on one core to CI, and to a newcomer's first `cargo run`.
+
+| Also tried, in the quieter period | Result | Kept |
+|---|---|---|
+| Huge pages from the start | 10.65 against 10.92 ns per byte, and 30 MiB more. At 50 Mbit/s, 117 against 108 | no |
+| A shortest tick of 0.85 ms, not 0.7 | `symmetric-50`: 102 against 108 ns per byte, and an excess p99 of 8.2 ms in both | no: one run, and that target has no margin |
+| In slow start, bulk leaves 40% of the congestion window free and up to ten segments, not 25% and six | A loaded p99 of 69.5 against 73.0 ms, once | no; see below |
+
+**A wider margin did not shorten the tail.** A turn occupies its link's window for 3% of the time, so by calculation it delays 1.5 to 2% of the answers, and the margin should have saved 5 ms at p99.
+We then applied it only to a full uplink of at least 220 Mbit/s, and ran 28% of the scenario in four alternating pairs on a loaded host. The excess p99 was 19.7, 31, 18.2 and 46 ms without, and 40, 19.3, 26 and 25 with it.
+In each run's quieter half seconds, the p99 was 60 to 63 ms without and 59 to 67 with it. The host's noise could hide a gain of that size, so an idle host should repeat this.
+
 ## What stands in the way
 
 - **CPU time.** The relay is at twice its floor. The kernel, the cipher and the handshakes are half of its time, and 14,000 writes a second are what the protocol needs. The other half would have to fall by a quarter,
   and is spread over hundreds of functions. Prefetching, which removes the misses whose addresses are known in advance, gained 4 to 6% of the total.
-  Fat link-time optimization would add [5 to 7%](flat-out-cpu.md), for twice the build time. Smaller state would help too, since each timestamp has 16 bytes; we did not try it.
+  [A second attempt](#a-second-attempt) gained about 2%, and 4% more in the package. Smaller state would help too, since each timestamp has 16 bytes; we did not try it.
 - **Delay.** The goal of 10 ms of excess is below the idle relay's own tail, which the kernel's initial window sets. Only the host's sysctl or a route's `initcwnd` removes that.
   The load adds 4 ms at the median: two ticks, and the two FIFOs at 97% of the line.
 - **Idle links.** With 13,000 of them, the sweep that visits each ten times a second takes 0.07 core and the timer heap 0.04, of 0.48. We left both, because they time the teardowns of P2.

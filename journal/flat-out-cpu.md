@@ -35,7 +35,7 @@ Runs alternate on three to five shared Intel vCPUs, where the middle does not fi
 | [Our own record layer](tls-records.md) (three runs) | 4.44 to 5.06 | yes |
 | Sealing straight from the queue, with prefetches (one run) | 4.34 to 4.73 | yes |
 | Thin link-time optimization (three runs) | 5.06 to 5.30, and 7% fewer cores at 50 Mbit/s | yes |
-| Fat link-time optimization (one or two runs) | 5.39 to 5.75 | no: the build takes twice as long again |
+| Fat link-time optimization (one or two runs) | 5.39 to 5.75 | [only in the package](busy-relay-time.md#a-second-attempt): the build takes twice as long again |
 
 Kernel and cipher are 62% of that profile, which would be 11 times Tor's figure if nothing else cost anything. Most of the rest is
 the wait for queued cells, which do not fit the L2 cache.

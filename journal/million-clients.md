@@ -20,6 +20,23 @@ The guard ran twice in real time on an idle host, and passed every check with 0.
 opened by each side, the middle would spend 6.2% and the exit 9.0%. For 5%, the exit needs an interval of 1.3 s, and [P2 allows](heartbeats.md) no more than the present one if it covers chains of faults.
 Three quarters of these links carry only standbys and spares. [Slower heartbeats for those](idle-circuits.md) would reach the target, at the price of P2 for such circuits.
 
+## Why TCP cannot reach 5%
+
+A paused process still has its kernel's ACKs, so each direction needs a data packet: 92 bytes with the headers of Ethernet, IP, TCP and TLS. On the exit's 630 links, 5% of the line allows one every 0.93 s.
+That is also [the longest interval that P2 allows](heartbeats.md#not-built) without any margin, and it leaves nothing for the third packet, an ACK that Linux sends within 200 ms.
+
+| Option | Exit's uplink; downlink | Verdict |
+|---|---|---|
+| The acceptor leads | 11.2%; 6.8% | The product |
+| The initiator leads on a random half of the links, as an extension (`9cefe33c`) | 9.0%; 8.9%. The middle: 6.1%; 6.3%. One run each | Removed in `98a98746`. It saves no packet, and only moves an ACK to the peer's line. An idle client woke 89 times in 20 s, against a bound of 60 |
+| That, only between relays | The same | Not built. Real guards open their links to middles, so they would pay more: 5.5% instead of 5.3%, by calculation |
+| Toward an exit that is the far end, the follower answers every second heartbeat. That direction has a chain of only two links | 8.9%; 5.6%, by calculation | Not built. It saves a sixth of the packets on one link in three |
+| Bare ACKs as heartbeats | 4.7%, by calculation | A process cannot make Linux send one at will, and a paused one's look the same |
+| Authenticated UDP datagrams of about 58 bytes, which need no ACK | **4.1%**, by calculation | Not built. It would also save a third of the packets. But it shows nothing about the TCP connection, so it needs a second mechanism for that, and TCP's heartbeats wherever UDP is blocked |
+
+So the remaining choices are datagrams, a shorter tolerated pause, or fewer circuits for each client.
+With the initiator as leader, `far_end_tears_a_standby_down_within_five_seconds_of_a_chain_of_pauses` failed, and we did not trace why. Without it, that test's fault passed at eight phases of the heartbeats.
+
 ## What limits 3 million
 
 1. **Exits' streams.** Each reserves 3,584 bytes/s, so this exit admits 348, and its share of 3 million is 474. By calculation it is full at about 1.9 million, where standbys take the rest of its slots.
