@@ -10,7 +10,7 @@ After: 0 of 6. Test: `client_that_shuts_down_during_an_outage_still_resets_its_s
 
 ## A stream that the client times out
 
-**Found by** the same tests, as a lead, and by findings 16 and 24 of the promise checks. After 55 s without its exit, or 30 s without an answer to its open, the pool
+**Found by** the same tests, as a suspicion, and by findings 16 and 24 of the promise checks. After 55 s without its exit, or 30 s without an answer to its open, the pool
 dropped the stream together with its reset. A far end that returned kept the server's connection for 15 minutes, or 24 h.
 
 The pool now *abandons* such a stream. The application gets its data and its reset, or its failure reply, as before. The stream stays without a socket, and is attached

@@ -1,6 +1,6 @@
 # F31: an exit believed the wrong name server's NXDOMAIN
 
-Found by an independent model's test of the clients and connectors, with the lead on an answer that takes 6 s.
+Found by an independent model's test of the clients and connectors, with a suspicion about an answer that takes 6 s.
 
 **How it showed.** After one lookup of 400 ms, an exit gave "host not found" for 20 of 20 names that only its second server filters. It also believed a server that denies every name,
 and failed an answer after 6 s.

@@ -48,6 +48,6 @@ three handshakes per 16 KiB at a relay that is already full.
 
 ## A draining guard that waits for its whole timeout: no bug
 
-A lead of an independent model's test. With three middles of `max_circuits` 2 or 3 and 15 streams, a guard took 27 to 30 s to drain in 3 of 4 tries. With 14, at the middles or the guards, it took under 4 s.
+A suspicion from an independent model's test. With three middles of `max_circuits` 2 or 3 and 15 streams, a guard took 27 to 30 s to drain in 3 of 4 tries. With 14, at the middles or the guards, it took under 4 s.
 Streams keep their circuit until the next one is built, and full middles admit none. No stream had a gap or was reset.
 We changed nothing: a client that gave its slot up first could lose it to another, and would stall.

@@ -1,4 +1,4 @@
-# F58: review of the tests that this round's fixes changed
+# F58: review of the tests that the fixes changed
 
 A model that wrote none of these changes read every removed or altered line of the tests, scenarios and scripts since `2c2ac9e`.
 Changes that only follow a signature, a helper or a constant are not listed. The reviewer's own changes are in [F57](f57-flaky-tests.md) and [F58](f58-loosened-checks.md).

@@ -6,13 +6,13 @@
 
 **Fix.** The ceiling still limits admission, but the uplink counts as unmeasured until it has a measured capacity, or an estimate of 75% of the ceiling. A test thus never fills a line whose ceiling is right.
 
-| The tester's script, real time | Admitted | Longest gap, s |
+| The independent script, real time | Admitted | Longest gap, s |
 |---|--:|--:|
 | Before (1 run) | 600 | 13.5 |
 | After (2) | 175 and 226 | 0.8 |
-| 10 Mbit/s under a ceiling of 100, with 2,400 sessions: before (by the tester), after (1) | 2,400; 447 | 2.3; 0.5 |
+| 10 Mbit/s under a ceiling of 100, with 2,400 sessions: before (in the independent test), after (1) | 2,400; 447 | 2.3; 0.5 |
 
-Without the key, the tester had 205 to 267 admitted. With a ceiling at the line's rate, it is 69 as before.
+Without the key, the independent test had 205 to 267 admitted. With a ceiling at the line's rate, it is 69 as before.
 In virtual time, `cold-burst` with a ceiling of ten times the line had waits of 1.3 s in two of two runs before, and under 1 s in two of two after.
 
 **Test.** `bandwidth_rate_far_above_the_estimate_leaves_the_capacity_to_be_measured` fails if every ceiling counts as proved.

@@ -6,6 +6,6 @@
 
 **Fix.** `recovery_without_fault` is the longest part of such a wait in which no fault starts and no temporary one is in effect. Its bound is 5 s.
 
-**Test.** `stream_that_stays_detached_after_overlapping_faults_violates_p2`. The tester's run now fails with 25.8 s. One run each of nine fault scenarios passes the new check.
+**Test.** `stream_that_stays_detached_after_overlapping_faults_violates_p2`. The independent run now fails with 25.8 s. One run each of nine fault scenarios passes the new check.
 
 **Cost.** A scenario whose lasting faults leave no path has to remove the target. Generated networks remove it with the other bounds on recovery.

@@ -10,4 +10,4 @@
 
 **Test.** `timeout_of_standard_input_resets_the_destination_although_a_write_has_consumed_it`. The script gives 10 resets of 10.
 
-**A lead.** The test's first version had a server that wrote without end and never read. It wrote 33 GB: while `connect` waits to deliver the rest of its input, it discards the download without a bound.
+**A suspicion.** The test's first version had a server that wrote without end and never read. It wrote 33 GB: while `connect` waits to deliver the rest of its input, it discards the download without a bound.

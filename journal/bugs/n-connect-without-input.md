@@ -1,6 +1,6 @@
 # `connect` exited with 0 for a broken stream that had had no input
 
-**Found** as a lead of an independent model's test.
+**Found** as a suspicion from an independent model's test.
 
 **How it showed.** The server half-closed, and the exit or the client was stopped. `connect` kept waiting, and exited with 0 when its empty input ended: 6 of 6 runs.
 

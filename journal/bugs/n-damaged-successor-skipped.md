@@ -1,6 +1,6 @@
 # A changed value in `network.json` did not stop the start
 
-**Found by** an independent model's test, as a lead. With one bit of a port flipped, a client started with the replaced authorities (1 run).
+**Found by** an independent model's test, as a suspicion. With one bit of a port flipped, a client started with the replaced authorities (1 run).
 
 **Cause.** The file was still valid JSON, and a successor with invalid signatures was skipped.
 

@@ -1,6 +1,6 @@
 # Streams that waited for a new circuit overfilled their old one
 
-**Found by** an independent model's reading of the pool, as a lead. We confirmed it in the pool's model, not on real processes.
+**Found by** an independent model's reading of the pool, as a suspicion. We confirmed it in the pool's model, not on real processes.
 
 **Cause.** A stream that leaves its group stays on the old circuit until the new group has one, but stopped counting toward the old group's 128 streams. While relays refused new circuits, the old circuit
 took ever more streams, beyond the 256 that the data path allows.

@@ -1,6 +1,6 @@
 # A request to a draining endpoint waited 30 s for its refusal
 
-**Found by** an independent model's test, as a lead. It repeated: 30.0 s before and 0.6 s after, one run each.
+**Found by** an independent model's test, as a suspicion. It repeated: 30.0 s before and 0.6 s after, one run each.
 
 **Cause.** The client retried `shutting_down` for the whole open timeout. That suits a relay, which the next list may replace, but not an endpoint.
 

@@ -1,6 +1,6 @@
 # Editing one authority's address undid a successor's moves of the others
 
-Found by an independent model's test of this round's fixes. It was a regression of [the fix that lets an edit override a successor](n-successors.md).
+Found by an independent model's test of the preceding fixes. It was a regression of [the fix that lets an edit override a successor](n-successors.md).
 
 **How it showed.** A successor had moved two of three authorities. An operator added an address for the third to a relay's original file. The relay dialed the two dead addresses and was not listed again.
 

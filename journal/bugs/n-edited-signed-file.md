@@ -26,5 +26,5 @@ TLS verifies the identity at either. Later successors are known to be newer, and
 
 ## A reload reported "serial 0"
 
-A lead from an independent model's reading. An edited signed file loads as unsigned, so a reload called it an earlier file and advised signing it. It now says that the edit requires a restart.
+A suspicion from an independent model's reading. An edited signed file loads as unsigned, so a reload called it an earlier file and advised signing it. It now says that the edit requires a restart.
 `edited_signed_file_overrides_its_own_successor_and_requires_a_restart` fails without that.

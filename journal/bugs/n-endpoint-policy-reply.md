@@ -1,6 +1,6 @@
 # A request for an endpoint that no exit allows failed only after 30 s
 
-**Found** as a lead of an independent model's test. We first suspected `authorized_clients`, but that refusal took 10 ms.
+**Found** as a suspicion from an independent model's test. We first suspected `authorized_clients`, but that refusal took 10 ms.
 
 **Cause.** A server's exit is selected with the request, and an endpoint's only with the route. The pool treated every obstacle to a route as temporary.
 

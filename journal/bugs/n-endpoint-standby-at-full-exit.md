@@ -1,6 +1,6 @@
 # A full exit closed the standby of an endpoint's streams
 
-A lead from an independent model's reading, confirmed by the test below.
+A suspicion from an independent model's reading, confirmed by the test below.
 
 **Cause.** An exit's reserve for activating standbys was the number of its own streams, and it cannot count those that it forwards to an endpoint. The standby closed as soon as it carried a moved stream.
 

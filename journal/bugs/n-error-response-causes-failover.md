@@ -1,6 +1,6 @@
 # One refused lookup sent all others to the second name server
 
-**Found by** reading, as a lead of [the same fault in the exit's probe](n-probe-causes-failover.md).
+**Found by** reading, as a suspicion from [the same fault in the exit's probe](n-probe-causes-failover.md).
 
 **How it showed.** With mock servers: the first has one zone, and refuses other names or answers SERVFAIL. After any client's lookup outside the zone, the second server answered for the zone too, for 30 s.
 The C library always asks the first, so the two can give different addresses.

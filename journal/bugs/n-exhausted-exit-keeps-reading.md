@@ -7,7 +7,7 @@ The client blamed "a restart, suspend or outage" for the resets.
 discards the server's output, up to 16 MiB without progress, so that a server that is blocked in a write can go on to read.
 
 **First fix.** The data path knows that the quota is used up. It then discards nothing, and gives the new reason `Quota`. We rejected closing every socket at once, since a server that merely pauses would lose accepted bytes.
-Afterwards the excess was 1.9 and 1.5 MB, and 0.8 MB with servers that read (one run). The tester's control without uploads had 0.7 to 2.6 MB. That is up to 0.1 s of traffic on an overloaded host, not the documented 40 ms; we did not trace it.
+Afterwards the excess was 1.9 and 1.5 MB, and 0.8 MB with servers that read (one run). The independent control without uploads had 0.7 to 2.6 MB. That is up to 0.1 s of traffic on an overloaded host, not the documented 40 ms; we did not trace it.
 
 **That lost data.** A server with unread output was reset after 60 s without progress. Another model's test showed that one which wrote 5 bytes and paused for 75 s, or answered each kB with 30, got 50 to 63 kB of a complete upload of 200 kB (5 of 5).
 

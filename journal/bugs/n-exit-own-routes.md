@@ -1,6 +1,6 @@
 # `accept *:*` reached an exit's own services and neighbours
 
-**Found by** independent models' tests of the connectors, the first row as a lead. All ran on real processes in network namespaces.
+**Found by** independent models' tests of the connectors, the first row as a suspicion. All ran on real processes in network namespaces.
 
 | The host has | SOCKS reply before | After |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A finished stream delayed a client's SIGTERM
 
-A lead from reading [the fix](n-lost-final-acknowledgement.md) that caused it, and confirmed only in the engine's simulation.
+A suspicion from reading [the fix](n-lost-final-acknowledgement.md) that caused it, and confirmed only in the engine's simulation.
 
 **Cause.** A client keeps a finished stream until its final acknowledgement has a receipt. At SIGTERM it waits for all streams, so a silent exit held it for the whole 30 s, although no byte was at stake.
 

@@ -19,7 +19,7 @@ A trace showed a second cause. At the limit the output was 5 kB/s, which yields 
 - Delayed samples carry over until there are three. A peak below 12 kB/s sets no limit, so the floor is 36 kB/s.
 - Retransmissions no longer count as output.
 
-| The tester's script, in real time: kB/s in each 2 s from the upload's start | Before | After |
+| The independent script, in real time: kB/s in each 2 s from the upload's start | Before | After |
 |---|---|---|
 | 1.5 s | 345, 65, 211, 536, 975 | At least 93% of the earlier rate, in three runs |
 | 4 s | | 1,072, 605, 1,183; a second run was alike |

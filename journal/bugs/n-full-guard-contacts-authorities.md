@@ -1,6 +1,6 @@
 # A full guard sent its client to the authorities at once
 
-A lead from an independent model's reading of [F22's fix](f22-client-contacts-authorities.md), confirmed by the test below.
+A suspicion from an independent model's reading of [F22's fix](f22-client-contacts-authorities.md), confirmed by the test below.
 
 **Cause.** A guard at its limit refuses the connection in the TLS handshake. The round took that for a guard that is down, although it waits for one that answers "busy".
 

@@ -1,6 +1,6 @@
 # A client's pool waited for the disk when it saved its guards
 
-**Found by** an independent model's reading of the client, as a lead.
+**Found by** an independent model's reading of the client, as a suspicion.
 
 **Cause.** `SaveGuards` wrote `guards.json` in the pool's task, on purpose, so that no guard was contacted before it was stored. On a stalled disk no stream could open or move.
 

@@ -7,7 +7,7 @@
 **Fix.** The client averages the delay at its usual output. It marks the uplink slow only for a delay above three times that baseline plus 25 ms, and for more than a second only if its output rose too.
 While such a queue stands, the baseline is frozen. A mark that rests on a baseline of under eight intervals and a delay below 200 ms ends when the baseline explains it.
 
-| Slowest of 300 opens, in real time | Before (the tester's runs) | After |
+| Slowest of 300 opens, in real time | Before (the independent runs) | After |
 |---|---|---|
 | 40 ms plus 0 to 120 ms of jitter | 24 s | 1.2 to 1.7 s, 6 runs |
 | Round trip rose from 40 to 100 ms, one session | 23 s | 1.1, 1.2 s |

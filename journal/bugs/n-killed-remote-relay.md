@@ -1,6 +1,6 @@
 # A killed relay stayed listed if no other remote relay passed
 
-Found by an independent model's test of this round's fixes. It was a regression of [F36's fix](f36-partitioned-authority.md).
+Found by an independent model's test of the preceding fixes. It was a regression of [F36's fix](f36-partitioned-authority.md).
 
 **How it showed.** Four relays shared the authority's /16, and the only other one was killed. It was still listed after 90 s; `6cee33f` took 8 s.
 

@@ -1,6 +1,6 @@
 # An overloaded path reset requests that their servers had answered
 
-**Found by** an independent model's test, as a lead. We repeated it.
+**Found by** an independent model's test, as a suspicion. We repeated it.
 
 **How it showed.** Two clients open 3,000 streams with early data in 70 s through two guards of 4 Mbit/s, while guards and middles are killed, paused and cut 79 times.
 118 streams were reset. Most of those that we read were reset 30 s after their request, although their servers had it, and often had answered.

@@ -1,6 +1,6 @@
 # "No circuit" blamed family and subnet in a network without a middle
 
-**Found by** an independent model's test, as a lead, and repeated with a guard and an exit (1 run).
+**Found by** an independent model's test, as a suspicion, and repeated with a guard and an exit (1 run).
 
 **Cause.** `NoPath` covers both cases, and its text named one.
 

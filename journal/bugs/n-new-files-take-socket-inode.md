@@ -10,5 +10,5 @@
 
 **Cost.** On such a disk, a state file that never existed stays unsaved, with a warning.
 
-The same tester found that a quota that is first set on a full disk was never saved, because the spare file can only be exchanged with an existing one.
+The same test found that a quota that is first set on a full disk was never saved, because the spare file can only be exchanged with an existing one.
 Creating an empty `quota.json` at every start broke an existing test. [A file name](n-full-disk-resets-quota.md#without-a-usable-spare-block) now holds that count.

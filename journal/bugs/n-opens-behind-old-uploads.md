@@ -33,11 +33,11 @@ So the opens have improved, and these runs do not show that the gaps have. With 
 
 **Cost.** More circuits are built, so a full guard refuses more of them. Those refusals took 10 and 14 ms at p99 in 2 of 6 runs of `:many-uploads`, against a bound of 10; all 6 passed before.
 Seven other scenarios with shared circuits kept the promises in 6 runs each. One fetch of `shared-cold-start` took 1.04 s, against its target of 1.
-With accumulating uploads, a second tester counted 305 to 362 circuits instead of 73 to 105.
+With accumulating uploads, a second independent test counted 305 to 362 circuits instead of 73 to 105.
 
 ## Behind the client's own uplink
 
-That tester also ran 60 workers behind a client's 3 Mbit/s, until 400 streams were open. Gaps reached 39 and 48 s before the fixes above, and 38 and 56 s after them.
+That test also ran 60 workers behind a client's 3 Mbit/s, until 400 streams were open. Gaps reached 39 and 48 s before the fixes above, and 38 and 56 s after them.
 With at most 69 streams they reached 3.8 s twice before, and 5.2 and 5.5 s after.
 
 We guessed that opens and acknowledgements, which have rank 0 in a circuit's send queue, took every turn. Giving that rank to any stream that had waited a whole round left 35 to 45 s in three runs, so we did not keep it.

@@ -1,6 +1,6 @@
 # Only one of several parallel requests reached a slow server
 
-Found by an independent model's test of this round's fixes. [The fix for slow servers](n-false-egress-timeout.md) had missed it.
+Found by an independent model's test of the preceding fixes. [The fix for slow servers](n-false-egress-timeout.md) had missed it.
 
 **How it showed.** Six requests shared a circuit, and the server accepted each after 7 s. Four failed after 16 s.
 

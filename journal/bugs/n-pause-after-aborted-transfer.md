@@ -7,7 +7,7 @@ counted from the start of that wait, so the teardown came 0.8 s after the notice
 
 **Fix.** Behind an end's own bulk, the wait counts from the notice, as on an idle circuit.
 
-The tester's script then had no teardown in its seven pauses, in one run. Just before the fix it had 16 in four.
+The independent script then had no teardown in its seven pauses, in one run. Just before the fix it had 16 in four.
 
 One of two runs of `fault-random-moves` afterwards had a teardown of 5.2 s, where a cut followed a change of address. We did not establish whether this change contributed.
 A sender without an unanswered probe, which is the usual case, has always counted from the notice.
@@ -26,7 +26,7 @@ Those guards held 81 to 114 circuits, and we did not trace them.
 
 On `61f8337`, four more runs shared three cores with other work. Their 28 pauses caused no teardown, and no gap over 1.93 s. We did not repeat the overload of one core.
 
-Before the fix, streams stalled for up to 7.6 s. The tester's guess was that a notice's probe waits behind its own circuit's bulk for longer than the 2.8 s that it is allowed.
+Before the fix, streams stalled for up to 7.6 s. The independent model's guess was that a notice's probe waits behind its own circuit's bulk for longer than the 2.8 s that it is allowed.
 
 ## That case needs no overload
 

@@ -9,8 +9,8 @@
 **Fix.** While the uplink's samples are delayed, a write to an application on another host reads that socket's `TCP_INFO`. If its round trip is over 12 ms above its minimum, it shares the queue, and its bytes count as output.
 Counting every remote application would overstate the capacity of a home router, whose applications use another interface.
 
-The tester's case then ran at 536 to 618 kB/s in three runs, one with a foreign upload, against 104 and 168.
+The independent case then ran at 536 to 618 kB/s in three runs, one with a foreign upload, against 104 and 168.
 
 **Cost.** Two system calls for each such write. The application's data queues in the shared line, as in 0.2.0.
 
-**Test.** `downloads_for_a_remote_application_fill_the_shared_interface` was the expected failure. Its model now also reports the application's writes. Only the tester's script covers the socket's side.
+**Test.** `downloads_for_a_remote_application_fill_the_shared_interface` was the expected failure. Its model now also reports the application's writes. Only the independent script covers the socket's side.

@@ -1,6 +1,6 @@
 # A server that accepts, writes and resets was reported as "connection refused"
 
-A lead of an independent model's test (4 of 500).
+A suspicion from an independent model's test (4 of 500).
 
 **Reproduced** with a server that does so at once: 911 of 3,000 requests got SOCKS reply 5, and lost the server's bytes.
 

@@ -1,6 +1,6 @@
 # A relay that restarted forgot the relays that had just left the list
 
-A lead from two independent models' reading. It was not reproduced on real processes.
+A suspicion from two independent models' reading. It was not reproduced on real processes.
 
 **Cause.** A middle extends to a delisted relay for an hour, so that streams can resume at an exit that drains or has missed its tests. That list was only in memory.
 

@@ -1,6 +1,6 @@
 # Without a usable view, a middle's restart reset streams
 
-A lead of an independent model's test of the operator's tools.
+A suspicion from an independent model's test of the operator's tools.
 
 **How it showed.** With the client's clock 2 h behind, or all guards unlisted, a stream was reset 55 s after its middles restarted, although every relay worked (2 of 2 runs).
 

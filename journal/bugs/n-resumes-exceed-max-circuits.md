@@ -7,6 +7,6 @@ A modified client named a guard as the exit of its resumes. With `max_circuits =
 
 **Fix.** Only a relay with the exit role or with streams admits attempts beyond its capacity.
 
-**Test.** `resumes_stay_within_max_circuits_at_a_relay_that_can_hold_no_stream` admitted 10 instead of 5 before. The tester's script now stops at 40.
+**Test.** `resumes_stay_within_max_circuits_at_a_relay_that_can_hold_no_stream` admitted 10 instead of 5 before. The independent script now stops at 40.
 
 **Cost.** An exit that restarts without its role, and is full at once, refuses resumes. Its lost streams are then reset only when it has room, or after 55 s.

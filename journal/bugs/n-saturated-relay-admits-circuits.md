@@ -18,7 +18,7 @@ It counts sent bytes, because the estimate is no proof: pulses through a shaper'
 Two corrections followed. Backlogged chats count as bulk for a while, so their share dipped below 70% and one more circuit got in every few seconds: on a full uplink, half the limit now applies for 20 s after an excess.
 And the padding made `a_faulty_cell_closes_its_circuit_and_the_stream_resumes_intact` time out in 40 of 40 runs, probably because a delayed cell of the previous circuit took its fault. A relay with only loopback addresses has no uplink to test.
 
-| The tester's script | Before: admitted, final p90 | After |
+| The independent script | Before: admitted, final p90 | After |
 |---|---|---|
 | Unmeasured guard or middle, 2 Mbit/s | 18-36, 2.7-37 s (5 runs) | 11-12, 0.03-0.11 s (4) |
 | Unmeasured middle, 5 Mbit/s | 22-30, 9-41 s (2) | 10-11, 0.07 s (2) |

@@ -3,7 +3,7 @@
 **Found by** an independent model's test. One client opened a download every 0.1 s, 100 in all, behind two guards of 2 Mbit/s. Gaps reached 35 to 43 s, and up to 14 opens failed.
 With separate credentials the longest gap was 0.6 s. **Mostly fixed:** no open fails, but gaps can exceed 1 s.
 
-**Causes.** Each circuit holds about 100 kB, which is 25 s at the progress floor. The tester suspected that new streams stay behind such a queue. A trace of every attachment showed the opposite.
+**Causes.** Each circuit holds about 100 kB, which is 25 s at the progress floor. The independent model suspected that new streams stay behind such a queue. A trace of every attachment showed the opposite.
 
 | Cause | Seen as | Fix | Longest gap after it, five runs in virtual time |
 |---|---|---|---|
@@ -11,7 +11,7 @@ With separate credentials the longest gap was 0.6 s. **Mostly fixed:** no open f
 | The exit reads young downloads first, so a queue can hold nothing of an older one. That one counted as backlogged, and stayed | Its circuit delivered other streams' cells | A transfer that is missing from 300 ms of its circuit's bulk is blocked too | 3.6 s |
 | The last stream of a circuit owns it, and never left, although the queue was that of departed streams | 4 kB every 3 s | It leaves any circuit that has had another stream | 1.8 s |
 
-In the tester's script, in real time, [shares of each cell](n-shared-uploads.md) alone gave a longest gap of 20 s. With these fixes it was 1.4 s, two gaps exceeded 1 s, and the slowest open took 0.8 s. Each figure is one run.
+In the independent script, in real time, [shares of each cell](n-shared-uploads.md) alone gave a longest gap of 20 s. With these fixes it was 1.4 s, two gaps exceeded 1 s, and the slowest open took 0.8 s. Each figure is one run.
 The client also counted one `probe_timeout` in the last, which we did not examine.
 
 Another independent model's test found stalls of up to 20 s among requests of 30 kB, six to a credential, which shares alone had not cured. With these fixes, 4 of its 372 requests had a gap over 1 s, and the longest was 1.1 s, in one run.

@@ -6,9 +6,9 @@
 
 **Fix.** A round has two turns for each waiting stream, and begins by giving all of them the same rank. Streams with little traffic get the other half of the turns.
 
-**Wrong turn.** We first lowered all ranks to that of the first stream. New streams could still pass that rank without end, which we saw only by reading the tester's case.
+**Wrong turn.** We first lowered all ranks to that of the first stream. New streams could still pass that rank without end, which we saw only by reading the independent case.
 
-| Longest gap in the tester's script | Before | After, one run each |
+| Longest gap in the independent script | Before | After, one run each |
 |---|---|---|
 | Upload | 13 to 28 s | 0.25 s |
 | Download | 7.4 and 10.9 s | 0.17 s |

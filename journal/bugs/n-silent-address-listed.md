@@ -1,6 +1,6 @@
 # Two relays got a silent address listed
 
-Found by an independent model's test of this round's fixes. It was a regression of [the fix for an authority's failed IP version](n-reachability-tests.md).
+Found by an independent model's test of the preceding fixes. It was a regression of [the fix for an authority's failed IP version](n-reachability-tests.md).
 
 **How it showed.** Two dual-stack relays advertised an IPv4 address that dropped every packet. One was listed with it, although four other relays passed over IPv4. Anybody could so list a third party's address.
 

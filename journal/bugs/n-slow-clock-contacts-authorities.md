@@ -1,6 +1,6 @@
 # A client whose clock was hours behind contacted an authority in every round
 
-Found by an independent model's test of this round's fixes. [F22's fix](f22-client-contacts-authorities.md) had missed it.
+Found by an independent model's test of the preceding fixes. [F22's fix](f22-client-contacts-authorities.md) had missed it.
 
 **How it showed.** With a clock 3 h behind and two working guards, a client made 28 connections to the authority in 30 s.
 

@@ -1,6 +1,6 @@
 # A slow lookup disabled an exit's working resolver
 
-Found by an independent model's test of this round's fixes. It was a regression of [F31's fix](f31-name-server-denials.md).
+Found by an independent model's test of the preceding fixes. It was a regression of [F31's fix](f31-name-server-denials.md).
 
 **How it showed.** The name server took 1.5 s for each name and refused queries for the root. 8 of 10 requests failed, and the exit reported an outage.
 

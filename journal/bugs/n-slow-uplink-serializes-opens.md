@@ -10,7 +10,7 @@ Beside five opens a second, sessions got no standby, and took 1.4 s when their m
 **Fix.** The number of builds is 40% of the uplink's rate, at 2.5 kB each, times the sum of the shortest recent handshakes. The old numbers are its minimums. A measured queue does not show the rate, so 512 kbit/s is assumed.
 An open that times out while others still queue for such an uplink names that as its cause.
 
-| The tester's scripts | Before | After |
+| The independent scripts | Before | After |
 |---|---|---|
 | Failed opens of 200; median, in two runs | 42; 19 s | 0; 4 s, and at most 7.1 |
 | Longest round trip, in one run | 1.4 s | 0.66 s |

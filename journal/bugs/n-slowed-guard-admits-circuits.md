@@ -8,8 +8,8 @@
 
 | Virtual time | Runs that refused the excess, before | After |
 |---|--:|--:|
-| The tester's scenario, 4 clients, FIFO or fq_codel | None, by the tester | 6 of 6, without a gap of 1 s in the older downloads |
-| The same with 16 clients behind fq_codel | None, by the tester | 2 of 3, of which one still had a gap of 9 s |
+| The independent scenario, 4 clients, FIFO or fq_codel | None, in the independent test | 6 of 6, without a gap of 1 s in the older downloads |
+| The same with 16 clients behind fq_codel | None, in the independent test | 2 of 3, of which one still had a gap of 9 s |
 | `slowed-guard` | 0 of 2; gaps of 2 s | 8 of 8; gaps of up to 1.07 s |
 | `slowed-guard:fq_codel` | Not run | 4 of 8; gaps of 1.2 to 4.4 s in all eight |
 

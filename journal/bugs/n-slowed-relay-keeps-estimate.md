@@ -12,7 +12,7 @@ Where it found one, the rate returned to the old estimate within 2 s, because th
 **A fix that we undid** (da695e8). If several links have over 20 ms of delay for 2 s, at under a quarter of the rate, bulk is paced at half the throughput for up to 3 s. If the delay then vanishes, and returns afterwards, the throughput replaces the estimate.
 Foreign delay does neither, so an idle relay keeps its rate. The first version slowed cold starts under scattered delays, which three simulations showed, so rates up to 8 Mbit/s are exempt.
 
-| The tester's script, after 50 s | Before: estimate, chat p90 | After |
+| The independent script, after 50 s | Before: estimate, chat p90 | After |
 |---|---|---|
 | 1,000 to 1 Mbit/s | 150 MB/s, 0.13 s (1 run) | 122-128 kB/s, 13-26 ms (4) |
 | 100 to 0.5 | 12.6 MB/s, 0.14 s (1) | 58-60 kB/s, 0.13-0.16 s (3), after up to 20 s |

@@ -1,6 +1,6 @@
 # Lookups and plain HTTP slowed down after 7,000 requests
 
-A lead from an independent model's test of the clients and connectors.
+A suspicion from an independent model's test of the clients and connectors.
 
 **How it showed.** Sequential RESOLVE requests fell from 650 to 95 a second after 6,000-8,000, and recovered a minute later. Plain HTTP requests whose
 server closes first fell from 470 to 130.

@@ -21,5 +21,5 @@ With a token bucket they take 83 ms, and the same 20 runs had no failure. `high_
 
 **Open.** In the remaining run the exit refused 31 streams, and in two others 47 and 54. We infer from those counts that its first test had confirmed only about 80% of its line. That errs on the side that P4 needs, and we left the estimator alone.
 
-**A lead that is no false refusal.** At 70 new credentials a second, an independent model saw 7 to 12% of opens fail at two exits with `max_circuits = 60`; we saw 62 of 1,050. The client listed about 35 circuits, and the exits really had 120 open.
+**A suspicion that is no false refusal.** At 70 new credentials a second, an independent model saw 7 to 12% of opens fail at two exits with `max_circuits = 60`; we saw 62 of 1,050. The client listed about 35 circuits, and the exits really had 120 open.
 By reading, the rest are released circuits, which linger for 3 s so that their teardown overtakes no last cell. That rate needs about 210 slots, and with `max_circuits = 160` no open failed. We kept the wait, since it protects data, and documented it.

@@ -1,6 +1,6 @@
 # A start deleted an operator's hidden backups
 
-**Found by** an independent model's test, as a lead: `.identity.key.270109` disappears at the next start.
+**Found by** an independent model's test, as a suspicion: `.identity.key.270109` disappears at the next start.
 
 **Cause.** The library names a temporary file `.NAME.` and six random letters and digits, and the cleanup removed every such name but `backup`.
 

@@ -1,6 +1,6 @@
 # With three name servers, a later one's denial won after 4 s
 
-Found by an independent model's test of this round's fixes. [F31's fix](f31-name-server-denials.md) had missed it.
+Found by an independent model's test of the preceding fixes. [F31's fix](f31-name-server-denials.md) had missed it.
 
 **How it showed.** The first server answered in 4.5 s, within its `timeout`, and the other two filtered the name. The exit said "host not found".
 

@@ -1,6 +1,6 @@
 # A name with many IPv4 addresses failed if its AAAA query got no answer
 
-A lead from an independent model's reading of the exit's resolver, confirmed by the test below.
+A suspicion from an independent model's reading of the exit's resolver, confirmed by the test below.
 
 **Cause.** A truncated A answer waited for the end of the UDP exchange before it was repeated over TCP. Only IPv4 *records* cut the wait for AAAA short, so the server's whole timeout passed.
 

@@ -1,6 +1,6 @@
 # A name that no resolver answered was reported as a timeout
 
-Found by an independent model's test of this round's fixes. It was a regression of [F31's fix](f31-name-server-denials.md).
+Found by an independent model's test of the preceding fixes. It was a regression of [F31's fix](f31-name-server-denials.md).
 
 **How it showed.** The name server was silent for one domain. The application got SOCKS reply 6 after 30 s, and the client logged nothing. `6cee33f` gave reply 4 and logged the cause.
 

@@ -38,7 +38,7 @@ An independent model's test found both, with outages of 70 s.
 | A draining exit rejected the new connection like any other | It accepts one that replaces its own, unless its quota is used up. Its drain waits for remembered opens too | 35 in three runs | 0 of 19 |
 | The server ignored SYNs for 6 s, and the exit left the retry to a client that cannot make it | The exit asks again itself, with its longer timeout | 31 in two runs | 0 of 14 |
 
-Only the tester's script covers the relay's part, since each case takes over a minute. The engine's tests check that the drain learns of such opens.
+Only the independent script covers the relay's part, since each case takes over a minute. The engine's tests check that the drain learns of such opens.
 
 **Cost.** An abandoned open holds a drain until `shutdown_timeout`, as an absent client's stream does. If the second connection fails, for example because the server accepts only one, the stream is still reset.
 The drain's warning said "0 circuits and 0 streams" then, as another test found, and now names those opens.
