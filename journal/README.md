@@ -34,7 +34,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [generated-network](generated-network.md): Held requests, colliding flights and shrinking windows at the slow exits of 160 relays.
 - [window-restoration](window-restoration.md): Announcing a window to a silent server, and withdrawing only in surges of downloads.
 - [waking-streams](waking-streams.md): Why streams that wake together stalled or delayed chat, and why pages waited at a full exit.
-- [busy-exit](busy-exit.md): Pages through a saturated exit, why its streams failed at 1 Gbit/s, its CPU time, its limits, and which window rules matter.
+- [busy-exit](busy-exit.md): Pages through a saturated exit, why its streams failed at 1 Gbit/s, its CPU time, its second worker, lookups and distant servers, and which window rules matter.
 - [window-helper](window-helper.md): The privileged process that withdraws a window.
 - [rising-limits](rising-limits.md): Why limits of servers and links stayed low after a fault, and how they return.
 - [bandwidth-controller](bandwidth-controller.md): One downlink controller for all workers, and limits that rise again.

@@ -121,13 +121,85 @@ The median above is 11.3, or 86% of 0.3.0's, against a target of 75%. At 10 Gbit
 No function of the user time has 4%. The hot instructions are the first loads of a stream, its socket, its channel and its two scheduler flows, which are separate allocations, and only a quarter of the heap was in huge pages.
 Merging those allocations is the next thing to try.
 
+## A second worker from the first start
+
+An exit chose its workers from its saved rates, so it had one until its first restart. Even then it often kept one: on a line of 1 Gbit/s, twelve first tests gave lower bounds from 403 to 800 Mbit/s, and half of them were below 600.
+
+| Option | Verdict |
+|---|---|
+| Two workers for every exit on several cores | Rejected. A slow exit would wake twice as often, and its streams would change workers when they move |
+| Execute the program again after the test, as in an upgrade | Not built. It must precede the first descriptor, and adds a way to fail to every first start |
+| Move links to a new worker under load | Not built. A link's channels, streams and scheduler flows all belong to its worker |
+| **A spare worker unless the line is known to be slow, which gets links from 300 Mbit/s** | Chosen. The test ends before the first link. An unused worker wakes ten times a second |
+
+### With two workers
+
+`busy-exit:symmetric` on a 32-core AMD EPYC guest, two runs at a time on 16 cores each, with seeds from 8200. The relay had four of them, and had two in the earlier batch.
+The build also has [equal weights for similar ages](bulk-weights.md#downloads-that-start-seconds-apart), the prefetching below, and that day's changes to links and windows, so the gains are not those of one change. † marks a missed `emulation` target.
+
+| Run | Added; excess p99, ms | Uplink, % | Longest gap, ms | Jain | Cores | ns per byte |
+|---|---|---|---|---|---|---|
+| The default, of which the third† | 0.1, -2.8, 5.3; 15.8, 16.3, 20.7 | 98, 98, 98 | 820, 904, 1,053 | 0.99, 1.00, 0.97 | 1.42, 1.38, 1.28 | 12.6, 12.1, 11.3 |
+| 0.3.0. The first reset nine downloads | 2.3, -3.0 | 66, 60 | 1,469, 1,257 | 0.74, 0.79 | 1.05, 1.05 | 14.1, 15.4 |
+
+**The CPU target is missed:** the median is 82% of the mean of 0.3.0, against 75%. The idle p99 is 60 to 61 ms over a median of 42, which flatters the added p99.
+All first bytes came within about 0.8 s, so these runs did not need the change of weights.
+
+An earlier batch ran while the host withheld a fifth of the CPU time, and packets were 13 to 45 ms late. Two workers then used 59 and 72% of the line, with gaps of 5 s and Jain indices of 0.6. Those are no results, and we did not trace them.
+
+### Where exchanges and CPU time go
+
+These are from 40% of the scenario with one worker, on a busy Intel host.
+
+| Answer | Share of the exchanges | Idle: median, p99, ms | Loaded |
+|---|--:|---|---|
+| Under 12 kB | 84% | 42.1, 47 to 50 | 46.3, 59 to 62 |
+| 12 to 13.8 kB | 14% | 42.3, 61 to 63 | 46.7, 69 to 73 |
+| Over 13.8 kB | 1.6% | 42.6, 66 | 47.1, 73 |
+
+The path takes 40 ms. The largest answers need an eighth cell, or 14.9 kB, and an idle link's congestion window admits 14.5. A smaller one waits for a part of a round trip if other bytes are in flight.
+
+| Per second, for 800 downloads and 800 exchanges | Count |
+|---|--:|
+| Turns, of 20 kB each | 1,800 |
+| Arrivals from those turns. A server restarts its window for each, so it sends in two or three flights | 4,600 |
+| Peeks, whose bytes a later read copies again | 1,100 to 2,400 |
+| Visits by the sweep; all updates of streams | 8,600; 41,000 |
+| Writes to links | 4,400 |
+
+Without any download, the worker already takes 0.35 core, and the downloads add 0.25. The cipher has 5% of the time, copies 6%, and no other function 2% apart from the context switch. No lock shows with two workers.
+
+| Change | Gain | Kept |
+|---|---|---|
+| Prefetch a stream's state before its event and three visits ahead of the sweep, and its circuit's end before a read or write | 2.0% of the worker's time, in one run that switched it every 20 ms | Yes |
+| One allocation instead of two for a server's socket | Not measured by itself. Its first load had 1.2% of a profile | Yes |
+| Turns of 40 kB | Not built. Each download would have one turn in 0.9 s, which leaves P4 no margin | |
+| Discarding peeked bytes with `MSG_TRUNC` | Not built. By calculation, under 1% | |
+
+**What stands in the way** is the number of cold visits. P4 needs over two turns a second for each download, and each brings two or three events. With the limit of 4 ns per byte above, the exit is at three times its floor.
+
 ## Descriptors and lookups
 
 Links and streams together get three quarters of the descriptor limit, and `busy-exit` opens its downloads last. With 14,000 streams and 3,000 links under a limit of 20,000, the exit had simply refused them.
 With 15,500 requested beside 500 links, it refused the surplus with `Busy` or `Overloaded`, and the admitted chat gained 19 to 23 ms at 92% of the line (one run†). 30,000 streams need a limit of 46,000, which our hosts did not allow.
 
 A prototype opened streams to new names on loopback, with a name server that answered after 20 ms. At 1,500 a second, all 12,000 succeeded, with a p99 of 80 ms.
-At 3,000, all 24,000 succeeded, but the five cores of the whole network were saturated, and the p99 was 3.3 s. The exit needed 190 to 230 µs of its control thread and 160 to 240 µs of its worker for each. No scenario has lookups.
+At 3,000, all 24,000 succeeded, but the five cores of the whole network were saturated, and the p99 was 3.3 s. The exit needed 190 to 230 µs of its control thread and 160 to 240 µs of its worker for each.
+
+**The case `distant` had no distant server.** Its assignment to `server` also selected the two nodes with that label, so all three had 1 ms. That applies to every figure for it above. We noticed it because a fetch's idle p99 was only 117 ms.
+With the distances, a scaled run in virtual time added 127 ms, although each third of the chats gained only 4 to 6 ms at the median: a flow without an idle exchange is compared with the median of all flows. The idle phase now outlasts the longest interval.
+
+The case `lookups` opens 3,000 circuits a second, each with a stream to a new name. The name server is 20 ms away. In its first run, fetches took 5 s, because the emulated peers allowed only 250 opens at a time.
+
+| One run each, in the batch [above](#with-two-workers) | Chat: added; excess p99, ms | Fetch: added median; p99 | Uplink, % | Longest gap, ms | Cores |
+|---|---|---|--:|--:|--:|
+| `lookups` | 2.1; 15.6 | 7; 13 | 97 | 757 | 3.10 |
+| `distant:few-descriptors`: 13,500 streams, with servers 21, 50 and 170 ms away | 7.1; 15.3 | 15; 27 | 99 | 827 | 1.52 |
+| Both, with 11,000 lasting streams and about 800 fetches open | 31; 34 | 32; 65 | 97 | 676 | 3.29 |
+
+A new circuit with its lookup, connection and answer thus takes 0.6 ms of CPU time. Both runs with lookups had six threads in the delay line; with four it was 5 ms late.
+Every byte was right, and no exchange of the loaded phase failed. Before that phase, `lookups` refused 682 of about 115,000 opens with `Busy`, which we did not trace.
+These runs have no faults and no history, so they judge neither P2 nor the time of a refusal. 30,000 streams remain unmeasured.
 
 ## An upgrade
 
@@ -143,7 +215,21 @@ Three later runs of `7f3d9d51` had an idle 32-core guest. They used only 6 cores
 | 20426 | 2.2 s | 1.5 s | 6.3 s |
 | 16825 | 4.0 s | 1.1 s | 5.3 s |
 
-No stream or exchange failed. The last column misses the 5 s; we have not traced it.
+No stream or exchange failed, but the last column misses the 5 s.
+
+**That was the emulation.** The delay line had four threads for any small network. Here each byte crosses it four times, and each of its threads also runs the receivers' TCP input.
+We had suspected the client's limits on builds, and the exit's held requests. But a fifth of the scenario in virtual time had an excess p99 of 0.45 s. The delay line now has a thread for each 80 Mbit/s of the fastest relay, and the daemon is unchanged apart from its second worker.
+
+| Twelve threads | Lateness at p99, ms | Longest gap of a download | Slowest chat exchange | Slowest exchange on a shared circuit |
+|---|--:|--:|--:|--:|
+| Without history | 0.6 | 1.10 s | 0.93 s | 1.14 s |
+| The same, a later build | 0.6 | 1.09 s | 0.92 s | 0.95 s |
+| With history, which excludes the upgrade from the gaps | 0.5 | 0.42 s | 0.84 s | 0.99 s |
+| The same while the host withheld CPU time† | 8.5 | 0.73 s | 1.10 s | 1.35 s |
+
+The new program had restored its streams 0.34 to 0.52 s after the command. In the third run, all 8,000 were attached 0.75 s after its start, on 2,000 new circuits.
+
+With history, a first run reported 2,658 streams whose first byte was delivered twice. Their offsets were continuous: each worker records its start, and the checker took the second record for another process.
 
 The first run also showed that Linux rejects a withdrawn window which ends before an out-of-order segment. The exit took that error for the loss of its privilege, for up to a second each time. It now concerns only its socket.
 
