@@ -131,3 +131,96 @@ The payload counts each completed exchange at its mean size.
 **A crowd at idle relays** (the same scenario without downloads) adds 1.7 s at p99. Counting low-rate traffic twice toward the use gave 1.0 s, but made the downloads of `home-relay` wait for up to 4.5 s, so we did not keep it.
 
 **Not the same kind.** In `slowed-guard:fq_codel`, the rate controller stayed at 698 kB/s on a line of 250, so admission had no true rate to apply any model to. `gradual-chat:slowed` also follows a fall of the line.
+
+## Starts as bytes, and the steps at a crowd's start and end
+
+Figures are from virtual time on Linux 6.12.
+
+### Where the delay was
+
+We recorded every cell at both ends of each link, in one run with 98 admitted users. The table has each hop's delay beyond its minimum, as median / p99 in ms, for the worst half second of each period.
+
+| Period | Client to guard | Middle to guard | Guard to middle | Exit to middle | Guard to client | Cells from the crowd |
+|---|--:|--:|--:|--:|--:|--:|
+| Before the crowd | 0 / 7 | 1 / 11 | 0 / 4 | 0 / 7 | 1 / 5 | 0 |
+| Its first half second | 27 / 49 | 28 / 58 | 4 / 40 | 4 / 23 | 0 / 6 | 94 |
+| A group of starts, 4 s later | 59 / 118 | 63 / 94 | 4 / 27 | 6 / 29 | 0 / 4 | 94 |
+| Its streams close | 56 / 98 | 53 / 205 | 19 / 60 | 24 / 66 | 3 / 9 | 347 |
+
+Most of it is the FIFO of the guards' downlinks, which an exchange crosses twice. A refusal lost 5 / 41 / 83 ms (median, p90, p99) on the way to the guard, and 0 / 4 / 23 from the decision to the client.
+Three things made the steps:
+
+- **Admission oscillated.** At the low-rate limit it refused everybody, and below it admitted 30 to 40 circuits in half a second, before the measured load included the first of them.
+- **Closing streams moved.** Their ends queued for 60 ms, which is a stall. One run had 131 moves in the second in which 64 streams closed.
+- **A guard with only a lower bound** sent padding, and kept 40 clients retrying for 4 s.
+
+### The model
+
+A start costs 10 kB. The starts of a second may exceed the previous second's by the unused rate, plus 6% of the line for what bulk yields. That replaces the division by the cube of the use, which had no limit at an idle relay.
+In a crowd, the starting circuits count toward the low-rate limit with those bytes. The rate is the controller's present one, and the limit of 70% now applies to spares too.
+
+Two seeds for each row, with 18 s of load, and the crowd in 10 of them. Each row includes the previous bold ones. The idle median is 107 ms.
+
+| Variant | Added p99, ms | Slowest exchange as the streams close, ms | Payload, % of before | Users admitted | Errors after, s |
+|---|--:|--:|--:|--:|--:|
+| Before (26 s of load) | 213, 85 | 343, 208 | 81, 75 | 65, 57 | 4.5 |
+| **Starts as bytes** | 203, 156 | 335, 378 | 64, 71 | 98, 76 | 4.6 |
+| No padding, and final refusals at a lower bound | 146, 103 | 365, 289 | 76, 75 | 58, 68 | 1.5 |
+| That, and spares wait for 4 s after a refusal | 354, 186 | 598, 480 | 72, 75 | 64, 72 | 1.5 |
+| **Final refusals at a half-used lower bound, starting circuits count, and a stream's end stalls 250 ms later** | 94, 44 | 201, 174 | 78, 78 | 45, 44 | 1.5 |
+| The downlink's division averages low-rate input over 150 ms, not 800 | 99, 43 | 218, 196 | 76, 72 | 50, 51 | 1.5 |
+| A limit of 28% instead of 35%, and at least four starts instead of six | 94, 43 | 171, 149 | 82, 82 | 38, 39 | 1.5 |
+
+Starts as bytes gain nothing at a loaded relay: they are for an idle one. We did not separate the three changes of the fifth row. Only the later stall acts on the moves at the close, which fell to 3 in the traced run.
+We kept the 28%, and six starts. Then, on three other seeds:
+
+| Variant | Added p99, ms | Payload, % of before |
+|---|--:|--:|
+| As above (30 s of load) | 69, 108, 80 | 75, 84, 75 |
+| No padding while bulk takes a quarter of the lower bound (24 s) | 77, 101, 65 | 87, 72, 84 |
+| **Bulk is judged at the burst's start**, and a client's first probe after `circuit_rate` waits for 300 ms | 74, 79, 60 | 84, 87, 83 |
+
+In the run with 72%, the crowd had displaced the bulk, and so started the padding after all. The later probe saved a seventh of the refusals, but its gain in delay is within the noise, and we dropped it.
+
+### Result
+
+The whole scenario, on three seeds that no tuning had seen:
+
+| Seed | Added p99, ms | Chat during the crowd: median / p95 / p99, ms | Refusal p99, ms | Payload, % of before; downloads alone | Errors after, s | Recovered after, s |
+|---|--:|--:|--:|--:|--:|--:|
+| 71 | 76 | 124 / 180 / 229 | 66 | 90; 79 | 1.5 | 0.5 |
+| 72 | 42 | 119 / 148 / 185 | 50 | 76; 61 | 1.6 | 2.0 |
+| 73 | 53 | 121 / 176 / 213 | 52 | 85; 70 | 1.5 | 0.5 |
+
+**P3 and P5 are still missed.** In the runs that we traced, nearly all that remains is the first half second. About 400 requests and the first cells of 80 spares then reach two downlinks that are 85% used, and queue for 40 to 85 ms.
+No decision of the relay precedes them. Only a permanent margin on the downlink could absorb them, or clients that open their first streams more slowly.
+
+**At idle relays** the crowd adds 250 to 350 ms instead of 1.7 s, in four runs. Their errors still take 4.8 s, because those relays have only a lower bound and no bulk, and so test their lines.
+
+### What it costs
+
+A burst that fits an idle relay now waits if it exceeds about 38% of the circuit capacity. Refusals on an uplink that is under a quarter used make no crowd, so they stay momentary.
+
+| Scenario | Before | Now |
+|---|---|---|
+| `home-relay` | | 79 momentary refusals, and all checks pass |
+| `cold-wake` | | About 300, and no stream fails |
+| `capacity-tests:slow-authority` | No refusal | About 200; first exchanges start up to 0.9 s late |
+| `typing-1000` with a warm-up of 2 s | The last downloads start after 1.3 s | After 2 s. In three of three runs, one to four typing sessions of the same clients then lagged by 2 s |
+
+By reading, that lag is a [demotion](client-shares.md#the-low-rate-class): the second wave of downloads is no surge, so its first 16 KiB exceed the client's low-rate share, and typing is its busiest flow.
+Admitting 60% of the capacity at once avoided it in one run of two. We kept 38%, because the lag hits the clients that made the burst, and a crowd hits others.
+
+### Lines that have slowed
+
+| Scenario | Before | Now |
+|---|---|---|
+| `gradual-chat:large-replies`, median | 73, 413 ms | 65, 66, 72, 105 ms |
+| `gradual-chat:slowed`, median | 514, 1,000 ms | 45, 283, 356, 556 ms |
+| `slowed-guard:fq_codel`, runs with false teardowns | 1 of 2 (half, in earlier runs) | 1 of 5 |
+
+- In `large-replies`, spares were readmitted beyond 70% of the line, because that refusal is momentary.
+- In `slowed`, the first queue appears at 85 to 95% of the line. Admission now stops within a second, but that is a few chats too late. Only testing a line that carries no bulk could tell sooner.
+- In `slowed-guard`, the crowd's size is now judged by the present rate. The 150 requests are a crowd, so only 6 to 30 are admitted, although 69 would fit. Before that change, four of five runs had false teardowns.
+- Its remaining cause is the rate controller. In a trace it kept 418 kB/s on a line of 250 for 11 s, with a delay of 10 to 60 ms that it took for noise of 30 ms.
+  Counting a mean delay over 50 ms as a full line therefore changed nothing in two runs, and we removed it.

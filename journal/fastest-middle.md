@@ -53,7 +53,36 @@ In the large model, a choice among two exits and both guards would give 142 ms i
 The first version compared every route over 40 ms. In `shared-line`, whose routes take 85 ms, 72 clients that start together then made 11 builds a second for no gain. That collapsed the line without a fault in about one run of three.
 Routes under 150 ms are now left alone. A middle on another continent adds at least that much, and in `regions-real` every shorter route already has a middle in the best region. The figures above were not measured again.
 Afterwards, none of eight runs of `shared-line:no-fault` collapsed.
-Many clients on longer routes, behind one nearly full line, could still do this. Spreading each client's first comparison over 30 s would about halve their rate, but delays the gain of every new client. It was not built.
+
+## Spreading the comparisons
+
+That threshold hid the cause: clients that start together also compare together. Each comparison now waits for a uniformly random time of up to 30 s, which replaces the token bucket and its retry timer.
+
+| Option | Verdict |
+|---|---|
+| Charge comparisons to the retry budget | They already wait during a backoff, but no client has one before the first burst |
+| One slot every 30 s, with a random phase for each client | Rejected: exits could link a client's circuits by that phase |
+| **A new random delay for each comparison** | The gain comes 15 s later on average, so a session of under a minute gets only part of it. A client with many sessions compares twice as often as before |
+
+`shared-line:no-fault`, with 55 s of load:
+
+| Routes | Threshold | Delay | Runs that collapsed |
+|---|---|---|--:|
+| 85 ms | None | Up to 0.6 s | 1 of 4 |
+| 85 ms | None | Up to 30 s | 0 of 4 |
+| 175 ms | 150 ms | None | 0 of 3 |
+| 175 ms | 150 ms | Up to 30 s | NOFAULT |
+
+These counts are too small to prove the gain alone. A long route also tolerates a longer queue before its streams move.
+
+The threshold stays, now for the gain alone. In the model of 6,500 relays:
+
+| Route | Share of the routes | Mean gain, ms | Share of the gain |
+|---|--:|--:|--:|
+| Under 150 ms | 22% | 6 | 2% |
+| 150 to 250 ms | 28% | 26 | 12% |
+| 250 to 400 ms | 32% | 64 | 36% |
+| Longer | 18% | 161 | 50% |
 
 ## Slow relays
 

@@ -176,6 +176,33 @@ In the two runs of over 20 s that we traced, the rest was a few exchanges of 175
 Preventing that takes evidence of a shared queue before a client's first move. The delay of both guards' heartbeats is the candidate, but it is up to 0.7 s old. Not built.
 Clients [no longer compare](fastest-middle.md#short-routes) routes as short as this scenario's, and none of eight runs collapsed afterwards. Longer routes were not tested.
 
+Comparisons are now [spread over 30 s](fastest-middle.md#spreading-the-comparisons), on routes of any length.
+
+### What remains after the fault
+
+The line stays full for 10 to 12 s. In a trace of that time, the 72 clients had about 350 handshakes with guards and completed 190 circuits, and their first moves and resent data came on top.
+Three further dampers, on three seeds each, with the time until the network has recovered:
+
+| Variant | Recovery, s |
+|---|---|
+| None (two seeds) | 11.9, 11.1 |
+| No racing build for 2 s in a backoff | 11.6, 10.5, 11.6 |
+| Stalled streams wait from the backoff's start, not from a late answer | 11.8, 10.9, 11.6 |
+| No follow-up probes after a late sample | 13.3, 10.3, 10.5 |
+
+None is beyond the noise, so none is in the client. On other seeds, without them:
+
+| Case | Recovered, s | Chat's p99 stays within 50 ms of its idle value, s |
+|---|---|---|
+| A tenth of the rate | 12.4, 10.2, and one run that did not count | 12.4, 12.4, 9.6 |
+| That at four times the size | 10.8, 10.2 | 9.7, 9.9 |
+| 20% of loss | 11.9, 7.9 | 13.2, 18.3 |
+| 1 s of delay | 10.7, 7.9 | 11.0, 18.3 |
+| 3 Mbit/s | 5.0, 5.4 | 4.6, 5.1 |
+
+In the run that did not count, the congestion ended after 12.4 s, but an exchange took 386 ms in the last second, when all streams close.
+In the traced runs, rebuilding standbys and spares raises the line's use from 45 to about 55% for another 20 s, which causes the single slow exchanges of the last column.
+
 ## Feedback loops
 
 | Loop | Bound |
@@ -186,6 +213,7 @@ Clients [no longer compare](fastest-middle.md#short-routes) routes as short as t
 | Two stalls, third circuit | One in 30 s, from two builds |
 | Stall, move, return to the first route | Only with a full budget of moves; every 2 s, then every tenth of the time since the first stall |
 | Congestion, a longer round trip, a session's return, more circuits | In a backoff, a session returns no sooner than a spare is built |
+| Many streams end, a queue, moves of those streams | The end of a stream stalls [250 ms later](crowds.md#starts-as-bytes-and-the-steps-at-a-crowds-start-and-end) than data |
 | Loss, tail packets, more loss | None on a link whose round trip shows a queue |
 | Late handshake, racing build | Six for each group; the timeout follows the handshakes' durations |
 | Refusal, retry | One probe for each relay and 0.3 s; for spares and standbys, about one a second. Refusals start no backoff |

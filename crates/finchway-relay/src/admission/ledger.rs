@@ -71,13 +71,6 @@ pub struct Usage {
     pub bulk_rate: u64,
 }
 
-impl Usage {
-    /// Returns the bytes per second that circuits take of the uplink. A surge shows first as low-rate traffic.
-    pub fn get_used_rate(&self) -> u64 {
-        self.load.relayed_rate.max(self.load.interactive_rate)
-    }
-}
-
 /// Refusals of [`RefusalScope::Pace`] that follow each other closely.
 #[derive(Clone, Copy)]
 struct Burst {

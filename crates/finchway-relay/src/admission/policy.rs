@@ -39,8 +39,10 @@ const MOVE_RESERVE_PERCENT: usize = 50;
 
 /// The low-rate traffic of a new circuit's first second: its build, a standby's, a spare's, and an exchange.
 const START_BYTES: u64 = 10_000;
-/// The share of the uplink that additional starts may take from bulk, which yields only after a round trip or more.
-const START_INCREASE_PERCENT: u64 = 6;
+/// On a full uplink, the circuits that are starting may exceed those of the previous second by this share of
+/// the capacity, because bulk yields only after a round trip or more. The share is divided by the cube of
+/// the uplink's use, so a node that is mostly idle admits any burst.
+const START_INCREASE_SHARE: f64 = 0.02;
 /// A page that opens this many circuits waits at no node.
 const MIN_STARTING_COUNT: usize = 6;
 /// The limit on low-rate traffic in a lasting burst, whose latest circuits the measured load does not include yet.
@@ -48,8 +50,6 @@ const BURST_LOW_RATE_PERCENT: u64 = 50;
 /// The same in a crowd, with `START_BYTES` for each starting circuit. Half of a chat's bytes are
 /// overhead, so at 35% a full uplink lost over a fifth of its goodput.
 const CROWD_LOW_RATE_PERCENT: u64 = 28;
-/// Refusals at a lower use of the uplink make no crowd, because the next second admits many more.
-const MIN_BURST_USE_PERCENT: u64 = 25;
 
 /// A cell waits for about one event loop iteration to be read and for another to be written.
 const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(25);
@@ -159,7 +159,7 @@ pub enum RefusalScope {
     Slot,
     /// A stream lacks something that it needs in order to connect, and that pending connects release.
     Connect,
-    /// A burst of new users, and not only the requester, has to wait at a loaded node.
+    /// A burst of new users, and not only the requester, has to wait.
     Pace,
     Other,
 }
@@ -353,14 +353,15 @@ fn decide_readmission(capacity: &Capacity, usage: &Usage, role: HopRole) -> Resu
 }
 
 /// Returns how many new users' circuits may start within `START_DURATION`, if the node knows its rate.
-/// The measured load includes the previous ones, so only the increase needs free capacity.
+/// Bulk has already yielded to the previous ones, so only the increase is limited.
 pub fn compute_start_limit(capacity: &Capacity, usage: &Usage) -> Option<usize> {
-    let rate = capacity.get_present_rate()?;
-    let unused_rate = match usage.is_crowd {
-        true => 0,
-        false => rate.saturating_sub(usage.get_used_rate()),
+    let used_rate = usage.load.relayed_rate.max(usage.load.interactive_rate);
+    let utilization = used_rate as f64 / capacity.get_present_rate()? as f64;
+    let share = match usage.is_crowd {
+        true => START_INCREASE_SHARE,
+        false => START_INCREASE_SHARE / utilization.min(1.0).powi(3),
     };
-    let increase = ((unused_rate + rate / 100 * START_INCREASE_PERCENT) / START_BYTES) as usize;
+    let increase = (capacity.compute_present_flow_count() as f64 * share) as usize;
     Some(MIN_STARTING_COUNT.max(increase.saturating_add(usage.previous_start_count)))
 }
 
@@ -374,10 +375,6 @@ fn check_pace(capacity: &Capacity, usage: &Usage, class: RequestClass) -> Result
         return Ok(());
     };
     let reason = select_pace_reason(capacity, usage, rate);
-    let scope = match usage.get_used_rate() > rate / 100 * MIN_BURST_USE_PERCENT {
-        true => RefusalScope::Pace,
-        false => RefusalScope::Other,
-    };
     let starting_rate = usage.starting_circuits.get_used_count() as u64 * START_BYTES;
     let (max_percent, reserved_rate) = match usage.is_crowd {
         true => (CROWD_LOW_RATE_PERCENT, starting_rate),
@@ -387,13 +384,13 @@ fn check_pace(capacity: &Capacity, usage: &Usage, class: RequestClass) -> Result
     if usage.load.interactive_rate + reserved_rate > rate / 100 * max_percent {
         // A final refusal does not prolong a crowd, or a few clients could keep the lower limit for good.
         return Err(match reason.is_momentary() {
-            true => scope.to_refusal(reason),
+            true => RefusalScope::Pace.to_refusal(reason),
             false => reason.into(),
         });
     }
     let limit = Limit::new(max_count, RefusalReason::CircuitRate);
     if (usage.starting_circuits.ignore_holder().check_unit(limit)).is_err() {
-        return Err(scope.to_refusal(reason));
+        return Err(RefusalScope::Pace.to_refusal(reason));
     }
     if role == HopRole::Guard {
         (usage.starting_circuits.check_unit(limit)).map_err(|_| limit.reason)?;

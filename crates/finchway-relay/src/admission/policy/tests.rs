@@ -179,12 +179,12 @@ fn count_admissions(node: &mut Node, class: RequestClass) -> usize {
 }
 
 #[test]
-fn starts_of_new_users_take_the_unused_part_of_the_uplink() {
+fn a_loaded_node_paces_only_new_users() {
     let new_user = create_circuit_class(Normal, HopRole::Middle);
-    assert_eq!(count_admissions(&mut create_loaded_node(0), new_user), 379);
-    assert_eq!(count_admissions(&mut create_loaded_node(50), new_user), 200);
+    assert_eq!(count_admissions(&mut create_loaded_node(25), new_user), 500);
+    assert_eq!(count_admissions(&mut create_loaded_node(50), new_user), 160);
     let mut node = create_loaded_node(100);
-    assert_eq!(count_admissions(&mut node, new_user), 21);
+    assert_eq!(count_admissions(&mut node, new_user), 20);
     assert_eq!(node.find_refusal(new_user), Some(CircuitRate));
     for purpose in [Standby, Resume] {
         assert_eq!(node.find_circuit_refusal(purpose), None);
@@ -209,7 +209,7 @@ fn the_pace_of_a_full_uplink_grows_until_it_meets_a_steady_demand() {
         (0..50).filter(is_admitted).count()
     };
     let counts = [(); 6].map(|()| count_admissions_in_second());
-    assert!(counts[0] == 21 && counts[3..] == [50; 3], "{counts:?}");
+    assert!(counts[0] == 20 && counts[3..] == [50; 3], "{counts:?}");
 }
 
 #[test]
@@ -223,18 +223,6 @@ fn a_burst_with_more_refusals_than_the_capacity_is_a_crowd_at_once() {
     assert_eq!(node.find_refusal(new_user), Some(CircuitRate));
     count_admissions(&mut node, new_user);
     assert_eq!(node.find_refusal(new_user), Some(InteractiveLoad));
-}
-
-#[test]
-fn a_burst_at_an_idle_node_is_no_crowd() {
-    let (mut node, new_user) = (
-        create_loaded_node(0),
-        create_circuit_class(Normal, HopRole::Middle),
-    );
-    (0..10).for_each(|_| _ = count_admissions(&mut node, new_user));
-    assert_eq!(node.find_refusal(new_user), Some(CircuitRate));
-    node.now += START_DURATION;
-    assert!(count_admissions(&mut node, new_user) > 0);
 }
 
 #[test]
@@ -301,7 +289,7 @@ fn a_tested_lower_bound_paces_new_users_and_is_final_only_after_a_test_has_had_t
         (0..3)
             .map(|_| count_admissions(&mut node, new_user))
             .sum::<usize>(),
-        163
+        91
     );
     assert_eq!(
         send_bursts(&mut node, MAX_BURST_DURATION / 2),
@@ -361,7 +349,7 @@ fn one_client_takes_not_all_starts_of_a_guard() {
         (node.ledger).record_decision(&node.capacity, &usage, class, decision, node.now);
         decision.is_ok()
     });
-    assert_eq!(admissions.count(), 18);
+    assert_eq!(admissions.count(), 17);
     assert_eq!(node.find_refusal(class), None);
 }
 
