@@ -71,7 +71,7 @@ That threshold hid the cause: clients that start together also compare together.
 | 85 ms | None | Up to 0.6 s | 1 of 4 |
 | 85 ms | None | Up to 30 s | 0 of 4 |
 | 175 ms | 150 ms | None | 0 of 3 |
-| 175 ms | 150 ms | Up to 30 s | NOFAULT |
+| 175 ms | 150 ms | Up to 30 s | 0 of 11 |
 
 These counts are too small to prove the gain alone. A long route also tolerates a longer queue before its streams move.
 
