@@ -130,6 +130,14 @@ The builds below ran at the same time on a 32-core AMD EPYC guest, one run in ea
 In the quieter period the middle took 1.00 core for 80% of its line, and the forwarder 0.45 for 813 Mbit/s.
 In the worst period, two of four middles had downloads that never moved. We kept no logs; a relay that is short of CPU refuses circuits.
 
+The packaged daemon then alternated with 0.3.0 on five vCPUs of a loaded Intel guest. Parentheses mark runs that missed an `emulation` target.
+`cpu-bound` is level with 0.3.0 or better, and `symmetric-50` remains undecided.
+
+| | 0.3.0 | Packaged |
+|---|---|---|
+| `cpu-bound`, Gbit per CPU-second; the middle used 0.5 to 0.6 core | 3.33, 3.13, 3.22 | 3.46, 3.10, 3.72 |
+| `symmetric-50`, ns per byte | 108, 141, (238) | 118, (171), 134 |
+
 **Only the packaged daemon gets fat link-time optimization**, through the profile `packaged`. In the profile `release` it would add seven minutes on one core to CI, and to a newcomer's first `cargo run`.
 
 | Also tried, in the quieter period | Result | Kept |
