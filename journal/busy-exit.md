@@ -123,7 +123,7 @@ Merging those allocations is the next thing to try.
 
 ## A second worker from the first start
 
-An exit chose its workers from its saved rates, so it had one until its first restart. Even then it often kept one: on a line of 1 Gbit/s, twelve first tests gave lower bounds from 403 to 800 Mbit/s, and half of them were below 600.
+An exit chose its workers from its saved rates, so it had one until its first restart. Even then it often kept one: on a line of 1 Gbit/s, 15 first tests gave lower bounds from 403 to 800 Mbit/s, and seven of them were below 600.
 
 | Option | Verdict |
 |---|---|
@@ -143,7 +143,9 @@ The build also has [equal weights for similar ages](bulk-weights.md#downloads-th
 | 0.3.0. The first reset nine downloads | 2.3, -3.0 | 66, 60 | 1,469, 1,257 | 0.74, 0.79 | 1.05, 1.05 | 14.1, 15.4 |
 
 **The CPU target is missed:** the median is 82% of the mean of 0.3.0, against 75%. The idle p99 is 60 to 61 ms over a median of 42, which flatters the added p99.
-All first bytes came within about 0.8 s, so these runs did not need the change of weights.
+The last eighth of the downloads started after 0.8 s on average, so these runs did not need the change of weights.
+
+**The longest gap has grown**, from about 550 ms in the earlier batch, and P4 has no margin left. We have not traced it. At 40% of the size, builds from before and after the latest changes to turns had 416 and 476 ms (one run each, on a busy host).
 
 An earlier batch ran while the host withheld a fifth of the CPU time, and packets were 13 to 45 ms late. Two workers then used 59 and 72% of the line, with gaps of 5 s and Jain indices of 0.6. Those are no results, and we did not trace them.
 
@@ -227,7 +229,7 @@ We had suspected the client's limits on builds, and the exit's held requests. Bu
 | With history, which excludes the upgrade from the gaps | 0.5 | 0.42 s | 0.84 s | 0.99 s |
 | The same while the host withheld CPU time† | 8.5 | 0.73 s | 1.10 s | 1.35 s |
 
-The new program had restored its streams 0.34 to 0.52 s after the command. In the third run, all 8,000 were attached 0.75 s after its start, on 2,000 new circuits.
+The new program had restored its streams 0.34 to 0.52 s after the command. In the third run, all 8,000 were attached 0.75 s after its start, on over 2,000 new circuits.
 
 With history, a first run reported 2,658 streams whose first byte was delivered twice. Their offsets were continuous: each worker records its start, and the checker took the second record for another process.
 
