@@ -30,12 +30,12 @@ impl AnswerSurge {
         self.answer_count = self.answer_count.saturating_add(1);
     }
 
-    /// Returns when the surge ends unless another answer starts, if that is after `now`. Half of the
-    /// circuit's `round_trip` covers the pauses between the flights of requests.
+    /// Returns when the surge ends unless another answer starts, if that is after `now`. Requests can
+    /// pause for more than the circuit's `round_trip`, while they wait for credit and the client's uplink.
     pub fn find_end_time(&self, round_trip: Duration, now: Instant) -> Option<Instant> {
         let (first, latest) = self.start_times?;
         (self.answer_count >= MIN_ANSWER_COUNT)
-            .then(|| (latest + round_trip / 2).min(first + MAX_DURATION))
+            .then(|| (latest + 2 * round_trip).min(first + MAX_DURATION))
             .filter(|end_time| *end_time > now)
     }
 }
@@ -52,7 +52,7 @@ mod tests {
             if times_ms.iter().any(|range| range.contains(time_ms)) {
                 surge.record_answer(now);
             }
-            (surge.find_end_time(Duration::from_millis(100), now)).is_some()
+            (surge.find_end_time(Duration::from_millis(25), now)).is_some()
         }))
     }
 
