@@ -30,6 +30,37 @@ The limit for a stream that needs a new circuit is about 3.5 round trips to its 
    A route of 70 ms would hedge after 0.7 s, when the second stall has long started the build. So the short routes of `shared-line` get no new work from it.
 4. **It races all four other routes of the path** instead of two, and so does each further attempt.
 5. **A stall notice's probe counts as a stall while a request of the last 2 s has no answer.**
+6. **The move to a third circuit ignores the limit on moves.** A circuit that answers once more as its relay fails takes the streams back, which used up that limit. The new circuit then waited 0.7 to 1.1 s for its streams.
+
+## Results
+
+The report's stall of all streams that keep their far end and a guard, in seconds. Each row is one run of 160 relays in real time, with 120 to 390 such streams, so the p99 is the second to fourth longest stall.
+
+| Cut off | Changes | p50 | p90 | p99 | Timing |
+|--:|---|--:|--:|--:|---|
+| 20% | None | 0.52 | 1.86 | 3.60 | Valid |
+| 20% | 1 to 4, racing only the first attempt | 0.42 | 1.18 | 3.01 | Valid |
+| 20% | 1 to 4 | 0.43 | 1.15 | 3.19 | Valid |
+| 20% | 1 to 5 | 0.40 | 1.18 | 2.37 | Packets 412 ms late |
+| 20% | 1 to 5, and 5 after data in either direction | 0.51 | 1.44 | 2.44 | 67 ms late |
+| 20% | **All** | 0.39 | 1.07 | **2.51** | Valid |
+| 20% | **All** | 0.43 | 0.98 | **1.76** | 5.6 ms late |
+| 5% | 1 to 4 | 0.28 | 0.79 | 1.39 | 5.9 ms late |
+| 5% | **All** | 0.25 | 0.61 | **1.31** | Valid |
+
+Changes 1 to 4 were not run apart, but they act on different streams. Transfers that needed a new circuit went from 3.5 s to 1.0 to 1.4 at the median (1 and 3), and those with a standby from 1.5 s to 1.0 to 1.1 at p90 (2).
+Chat that needed a new circuit went from 2.2 s to 1.2 to 1.5 at p90 (3 and 4). The wider form of 5 showed no gain in its invalid run, and would move more streams at each pause of a relay.
+
+In `provider-outage`, in virtual time, the longest such stall was 3.0, 3.3 and 3.7 s before, and 0.66 to 1.01 s in six runs afterwards, three of them without change 6. Goodput recovered within 3.5 s in each.
+The first 44 s of `failover` had an excess p99 of 239 and 240 ms, as before, and longest gaps of 403 and 592 ms.
+
+## What stands in the way
+
+With 20% cut off, 1.4 to 2.2% of the streams still exceed 1.5 s:
+
+- **All three middles have failed.** The path draws new ones only after its handshakes are overdue, which takes 0.8 to 1.3 s. These streams stall for 1.8 to 2.5 s.
+- **The answer was lost.** The stall notice takes up to 0.85 s, and the whole stall 2.0 to 2.7 s. One stream first moved after 2.3 s although its request had been sent at the fault; we did not find why.
+- **An upload times no probes**, and the far end's request cannot reach it over a failed standby. It waits for the teardown.
 
 ## Not built
 

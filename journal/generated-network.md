@@ -151,6 +151,9 @@ So the target of 68 is 85% of the maximum, and runs reach 75 to 82%. Paths cost 
 One download used 66 to 72% of `regional-exit`'s uplink, from a near server as from a distant one. A turn opens at most three segments, and only an arrival announces it.
 Two flights that arrive during one turn's wait thus become one, and few downloads cannot make up for that.
 
+Two runs with valid timing added 41 and 47 ms, and 60 and 67 ms in the first 15 s. They carried 66.0 and 63.9 Mbit/s, and their refusals took 12 ms (14 refusals) and 0.3 ms (one).
+In the second, the maximum flow was 86 Mbit/s, and the downloads had 69 from 10 s on. Exchanges within 0.7 s of a download's start at their exit had a p99 of 67 ms, and the others of the first 15 s had 38.
+
 ### Options
 
 `regional-exit` in real time, with temporary switches. The delays are of all exchanges from 5 s on, over their flow's minimum. Packets were 2 to 4 ms late at p99, and 5 to 8 ms with five downloads.
