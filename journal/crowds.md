@@ -154,7 +154,7 @@ Three things made the steps:
 - **Closing streams moved.** Their ends queued for 60 ms, which is a stall. One run had 131 moves in the second in which 64 streams closed.
 - **A guard with only a lower bound** sent padding, and kept 40 clients retrying for 4 s.
 
-### The model
+### The model that we tried
 
 A start costs 10 kB. The starts of a second may exceed the previous second's by the unused rate, plus 6% of the line for what bulk yields. That replaces the division by the cube of the use, which had no limit at an idle relay.
 In a crowd, the starting circuits count toward the low-rate limit with those bytes. The rate is the controller's present one, and the limit of 70% now applies to spares too.
@@ -184,7 +184,7 @@ In the run with 72%, the crowd had displaced the bulk, and so started the paddin
 
 ### Result
 
-The whole scenario, on three seeds that no tuning had seen:
+The whole scenario with that model, on three seeds that no tuning had seen:
 
 | Seed | Added p99, ms | Chat during the crowd: median / p95 / p99, ms | Refusal p99, ms | Payload, % of before; downloads alone | Errors after, s | Recovered after, s |
 |---|--:|--:|--:|--:|--:|--:|
@@ -195,13 +195,13 @@ The whole scenario, on three seeds that no tuning had seen:
 **P3 and P5 are still missed.** In the runs that we traced, nearly all that remains is the first half second. About 400 requests and the first cells of 80 spares then reach two downlinks that are 85% used, and queue for 40 to 85 ms.
 No decision of the relay precedes them. Only a permanent margin on the downlink could absorb them, or clients that open their first streams more slowly.
 
-**At idle relays** the crowd adds 250 to 350 ms instead of 1.7 s, in four runs. Their errors still take 4.8 s, because those relays have only a lower bound and no bulk, and so test their lines.
+**At idle relays** the crowd added 250 to 350 ms instead of 1.7 s, in five runs. Their errors still take 4.8 s, because those relays have only a lower bound and no bulk, and so test their lines.
 
 ### What it costs
 
-A burst that fits an idle relay now waits if it exceeds about 38% of the circuit capacity. Refusals on an uplink that is under a quarter used make no crowd, so they stay momentary.
+A burst that fit an idle relay waited if it exceeded about 38% of the circuit capacity. Refusals on an uplink that was under a quarter used made no crowd, so they stayed momentary.
 
-| Scenario | Before | Now |
+| Scenario | Before | With starts as bytes |
 |---|---|---|
 | `home-relay` | | 79 momentary refusals, and all checks pass |
 | `cold-wake` | | About 300, and no stream fails |
@@ -209,15 +209,33 @@ A burst that fits an idle relay now waits if it exceeds about 38% of the circuit
 | `typing-1000` with a warm-up of 2 s | The last downloads start after 1.3 s | After 2 s. In three of three runs, one to four typing sessions of the same clients then lagged by 2 s |
 
 By reading, that lag is a [demotion](client-shares.md#the-low-rate-class): the second wave of downloads is no surge, so its first 16 KiB exceed the client's low-rate share, and typing is its busiest flow.
-Admitting 60% of the capacity at once avoided it in one run of two. We kept 38%, because the lag hits the clients that made the burst, and a crowd hits others.
+Admitting 60% of the capacity at once avoided it in one run of two.
+
+We first accepted that cost, and underestimated it. In real time on an idle 32-core host, the new refusals missed P5 where nothing had been refused: 16 ms in `home-relay`, 25 in `surge` and 140 in `slow-relays`.
+The goodput of `typing-1000` was 34 Mbit/s instead of 38.6, perhaps through late starts.
+
+### Decision
+
+**The division by the cube of the use is back**, so an idle relay admits any burst, and a crowd still overloads it. Commit 264fbaab has starts as bytes. All other rules above stay.
+`surge` and `slow-authority` then had no refusal in one run each, and five of six shortened runs of `home-relay` had none. The sixth had 40, with a p99 of 9.6 ms, where the earlier code had none. The crowd, on three new seeds with 30 s of load:
+
+| Seed | Added p99, ms | Chat during the crowd: median / p95 / p99, ms | Refusal p99, ms | Payload, % of before; downloads alone | Errors after, s | Recovered after, s |
+|---|--:|--:|--:|--:|--:|--:|
+| 81 | 40 | 124 / 145 / 176 | 40 | 88; 82 | 1.5 | 0 |
+| 82 | 33 | 121 / 141 / 171 | 26 | 97; 87 | 1.6 | 0 |
+| 83 | 192 | 125 / 279 / 308 | 153 | 85; 62 | 4.5 | 2.5 |
+
+In the third run a guard answered `uplink_test`, as one with little bulk does. We did not measure the crowd at idle relays again.
 
 ### Lines that have slowed
+
+These runs had starts as bytes, except three of `slowed-guard`.
 
 | Scenario | Before | Now |
 |---|---|---|
 | `gradual-chat:large-replies`, median | 73, 413 ms | 65, 66, 72, 105 ms |
 | `gradual-chat:slowed`, median | 514, 1,000 ms | 45, 283, 356, 556 ms |
-| `slowed-guard:fq_codel`, runs with false teardowns | 1 of 2 (half, in earlier runs) | 1 of 5 |
+| `slowed-guard:fq_codel`, runs with false teardowns | 1 of 2 (half, in earlier runs) | 1 of 8 |
 
 - In `large-replies`, spares were readmitted beyond 70% of the line, because that refusal is momentary.
 - In `slowed`, the first queue appears at 85 to 95% of the line. Admission now stops within a second, but that is a few chats too late. Only testing a line that carries no bulk could tell sooner.

@@ -75,6 +75,8 @@ That threshold hid the cause: clients that start together also compare together.
 
 These counts are too small to prove the gain alone. A long route also tolerates a longer queue before its streams move.
 
+**Comparisons were not the only cause.** With the threshold, so without any comparison, one of three further runs on routes of 85 ms collapsed. A queue of 45 ms was followed by 10 moves in a second, and the FIFO overflowed in the next.
+
 The threshold stays, now for the gain alone. In the model of 6,500 relays:
 
 | Route | Share of the routes | Mean gain, ms | Share of the gain |

@@ -176,7 +176,7 @@ In the two runs of over 20 s that we traced, the rest was a few exchanges of 175
 Preventing that takes evidence of a shared queue before a client's first move. The delay of both guards' heartbeats is the candidate, but it is up to 0.7 s old. Not built.
 Clients [no longer compare](fastest-middle.md#short-routes) routes as short as this scenario's, and none of eight runs collapsed afterwards. Longer routes were not tested.
 
-Comparisons are now [spread over 30 s](fastest-middle.md#spreading-the-comparisons), on routes of any length.
+Comparisons are now [spread over 30 s](fastest-middle.md#spreading-the-comparisons), on routes of any length. A burst of first moves can still fill the line without them.
 
 ### What remains after the fault
 
