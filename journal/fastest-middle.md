@@ -86,6 +86,26 @@ The threshold stays, now for the gain alone. In the model of 6,500 relays:
 | 250 to 400 ms | 32% | 64 | 36% |
 | Longer | 18% | 161 | 50% |
 
+## Is any of the gap ours?
+
+The prototype's model had predicted 21% at the median, and this scenario gave 6%. A second model of the scenario, written anew, drew 3,000 runs of 16 chats:
+
+| Route | Mean, ms | Median of ten runs' medians, ms: 5th, 50th and 95th percentile |
+|---|--:|---|
+| The first middle | 328 | 290, 299, 329 |
+| The fastest of three | 286 | 276, 280, 290 |
+| The fastest of all | 280 | 276, 276, 285 |
+| The fastest of three middles and both guards | 254 | 236, 267, 276 |
+
+So the two models differ in their geography. With three regions, a round trip takes one of a few values. With the best middle, 276 ms covers the 40th to the 55th percentile: two crossings between Europe and North America, which the guard, exit and server fix.
+None of 300 modelled batches reached the target of 252 ms with any choice of middles, and only a quarter did if latency chose the guard too.
+
+Seven runs of the whole scenario answer the rest. An exchange takes 0.2 to 0.3 ms more than its own route's propagation at the median, and 5 to 27 ms at p99, so there is no queue or further round trip to remove.
+The threshold of 150 ms exempts only routes that are far below the median.
+
+One part is ours: the random delay of comparisons. The runs last 45 s, and their median is 296 ms, as without any comparison. In their last 8 s it is 288 ms (277 to 347), against the model's 280.
+A client compares its two sessions one after the other, so some have not moved by then.
+
 ## Slow relays
 
 The pages that took the most round trips mostly crossed a relay under 10 Mbit/s. In the large model, avoiding those lowers a page's p99 from 6.6 to 5.2 s.

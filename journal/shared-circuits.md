@@ -74,10 +74,14 @@ So the exit's round robin was fair only among the streams whose requests it alre
 | An end-to-end window for a crowded circuit, opened by receipts | Not built. Receipts wait behind uploads, and every doubling costs a round trip | |
 | Once 32 answers have started, each large one sends only its first cell, until half a round trip passes without another | 381 to 436 | 37 to 38 |
 | The same, once 32 answers have exceeded 4 kB | 1,175 to 1,355 | 29 to 32 |
-| **The same as the first, but only on a circuit that is bulk** | 381 to 489 | 37 to 39 |
+| The same as the first, but only on a circuit that is bulk | 381 to 489 | 37 to 39 |
 
 The second variant was meant to spare a large message among many small ones. By the time it acted, too much had been sent. The circuit's class gives that protection without the delay.
-No stream moves any more, which explains the goodput: the 283 moves of the traced run had repeated their queued bytes.
+In the traced run with the first variant, no sampled stream moved, which probably explains the goodput: before, 283 moves had repeated their queued bytes.
+
+**Those seeds flattered the rule.** On new ones, four of seven runs missed, with up to 1,319 ms. In two traces, a circuit's requests had paused for longer than half a round trip, so the deferral ended before the last ones arrived.
+**The pause may now last two round trips.** That gave 358 to 946 ms on nine seeds that include those seven, and 349 to 1,161 ms on six unseen ones, of which two missed. The median of all 15 is 515 ms.
+The two misses were not traced. Their goodput was low, at 17 and 28 Mbit/s against about 34, so we suspect the overflow of the client's FIFO: each circuit ends its deferral alone, and its backlog can then stall the link of one that has not.
 
 The rule acts only in the first 300 ms after half a second without a new answer. Without that bound, a client with 128 loops of requests would be deferred again and again.
-It costs a page with over 32 simultaneous large answers up to half a round trip, or 300 ms if further requests keep arriving. That cost is calculated, not measured.
+It costs a page with over 32 simultaneous large answers two round trips, and at most 300 ms. That cost is calculated, not measured.
