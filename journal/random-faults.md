@@ -85,6 +85,41 @@ Without tail packets behind queues, **34 of 40** recovered, on seeds 4001 to 404
 
 With one failure in seven, three seeds would fail every third run of CI, so `random-fault` remains an expected failure there.
 
+## 300 fresh seeds
+
+After the changes to [limits](rising-limits.md) and [returns](home-routes.md#three-returns-that-never-happened-or-cost-seconds), **270 of 300 networks recovered within 10 s**, with a median of 2 s. The target is all of 200, so it is missed.
+That is seeds 9001 to 9300 at `06060e62`, with debug builds of the daemons, in virtual time on Linux 6.12. No run failed a check of its bytes, P1 or P2. Outside crowds, eight runs had fetches whose open failed, and no other stream did.
+
+| Build | Seeds | Recovered |
+|---|---|--:|
+| Before, at `e66f9a94` | 5001 to 5030 | 24 of 30 |
+| With the limits, and returns to obsolete routes | 6001 to 6030 | 27 of 30 |
+| Also with the deadline of a move | 7001 to 7045 | 38 of 45 |
+| `06060e62`, with other changes too | 9001 to 9100; 9101 to 9300 | 85 of 100; 185 of 200 |
+
+The two halves of the last row differ as much as the builds do. So the earlier 83%, from 70 seeds, is no proof of a gain; the traced seeds are the evidence.
+
+We suspected that the check fails by noise. But of ten networks that had failed, nine passed when we removed their fault.
+
+| What the 30 misses show | Count | Seeds |
+|---|--:|---|
+| Goodput is back, and one to five chats stay slower, the worst by 50 to 150 ms | 14 | 9001, 9014, 9048, 9071, 9083, 9093, 9105, 9106, 9128, 9134, 9137, 9150, 9216, 9238 |
+| Goodput ends at 76 to 93%, or takes 10.5 s | 8 | 9011, 9012, 9031, 9034, 9068, 9077, 9145, 9185 |
+| Goodput is back at once, and then falls to 35% when returns are due | 1 | 9235 |
+| Chat takes seconds for over 10 s. One exit of 2 Mbit/s was full before the fault | 2 | 9018, 9125 |
+| New users are still refused | 3 | 9022, 9099, 9281 |
+| Other slow exchanges | 2 | 9211, 9260 |
+
+Those runs had no logs. These are the causes that we traced in the earlier ones:
+
+| Cause | Seeds | Verdict |
+|---|---|---|
+| **The home route is not where the stream was.** A false stall at the start of the load had moved a session to a shorter route, and the fault sent it home | 5014 | It fits the first row above. Not changed: adopting the shorter route would let latency select the guard. Adopting any route that has lasted would end the returns after a long outage |
+| The same for transfers. They had left a crowded home route, and returned to it after the fault | 7007 (42%) | It fits 9235. Not changed: only a measurement could tell, and an exit could steer that |
+| Seconds after the fault, a middle gave one link 190 kB/s, of which it used about half, and two busy ones 35 each | 7039 | Open. Probably a bursty transfer counts as starting |
+| Transfers stall falsely on full lines of 2 Mbit/s, before the fault too | 6001 | Open |
+| The exit refused new users before the fault too | 5024 | The generator should not draw such a network. Not changed |
+
 ## Feedback loops
 
 [The client's repairs](retry-budget.md#feedback-loops) have their own table. These are the others that we know.
@@ -101,6 +136,12 @@ With one failure in seven, three seeds would fail every third run of CI, so `ran
 | Refused move, slots kept for moves, refused users | 2 s after the last refused move; 20 s for a lost circuit's slot |
 | Low estimate of a line, refusals, no load that could correct it | A mostly idle relay that refuses tests its line again |
 | Low limit of a downlink or server, no samples, a limit that stays low | Every limit rises without samples |
+| A cut's loss, a policer's verdict, a slow probe | A quick probe below 90% of the source's peak rate. The verdict expires after 15 time constants without a queue |
+| Low limit, input that does not follow it, no rise | 10% a second up to 90% of the peak rate. **None for the node's limit** once that peak has expired, unless servers wait for it |
+| Low estimate of the uplink, slow probe of the downlink, no traffic to raise the estimate | An exceeded measurement is probed quickly |
+| Low estimate of the uplink, bursts that rarely wait for the pacer, slow growth | **Only 1 to 2% a second** |
+| Return, overdue confirmation, reversal, return | The deadline follows the route's round trip or build. Attempts are 2 s apart, and later a tenth of the outage |
+| Crowded home route, false stall, move, return | A stall within 10 s of a return continues the outage. After a stall of over 4 s, the transfer stays away |
 | Failed relay avoided, no evidence of its recovery | Twice the length of the outage, at most 120 s; a return to the first route probes it sooner |
 | Closed links, TLS handshakes, a full line | Handshakes take 40% of the uplink, and are refused beyond 1 s of backlog |
 | Loss, TCP's backoff at an exit's servers, longer silence | None of ours: about the length of the outage again |

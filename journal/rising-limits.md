@@ -43,7 +43,7 @@ The first three rows are from the first failed option, which also gives sources 
 | Seed 5019, goodput recovered after | Never, in two builds | 2.0 s |
 | Seed 5013 | Never; 4.0 s in another build | 4.5 s |
 | Seed 4015 | Never at first, but under 10 s at `e66f9a94` | 6.0 s |
-| `exit-line-rise`, time to 90% of the new rate | 13 s | About 5 s with that option. The final one carries 20.4 Mbit/s from 7 s on |
+| `exit-line-rise`, time to 90% of the new rate | 13 s | About 5 s with that option. The final one carries 18.2 to 21.0 Mbit/s from 7 s on, in five runs |
 | `longer-server-route`, Mbit/s | 4 in one run of four | 7.3 to 8.0 on ten fresh seeds |
 | `exit-delay-spike`, Mbit/s | 3.2, and under 2 in one run of 40 | 3.15 to 3.22 on ten fresh seeds |
 | `policer`, `exit-downlink-dip`, `symmetric-relay`, `client-downlink` | Not rerun | 17.0, 11.9, 6.7 and 17.0 Mbit/s, with all their checks |
