@@ -29,6 +29,41 @@ In *dormant*, 1,400 of the 5,580 chat clients open a stream, after five minutes 
 **Our guess was wrong: the load was not what had made the timing invalid.** The hosts were quieter on this day, and the run with more packets than the invalid ones was the most punctual.
 The three gaps over 1 s in the first run are the first opens of dormant clients, which have no circuit yet, and which the harness counts from the start of the load. That of the second was [a return](home-routes.md#a-return-over-a-long-route), since fixed.
 
+Where the time goes in the second run:
+
+| Phase | Half | 90% | Last, or p99 | Limit | How the limit was counted |
+|---|--:|--:|--:|--:|---|
+| A relay is listed | 10.5 s | 12.1 s | 13.7 s | About 5 s | A test of the line, a reachability test and two directory epochs; estimated |
+| A machine's daemons know every relay | 16.8 s | 17.3 s | 18.4 s | About 8 s | And one update interval |
+| An exchange under load, over its flow's idle median | 3.3 ms | 13 ms | p99 31 ms, last 144 ms | 14 ms at p99 | Four queues of one cell at 5 Mbit/s |
+| A stream that keeps its far end and a guard stalls at a fault | 0.25 s | 0.61 s | p99 1.7 s, last 3.8 s | 0.25, 0.45, 0.61 s | One more round trip |
+| Teardown | | | 3.4 s | 3 s | The link timeout |
+
+Under load the machines were 64% idle, 22% in the kernel, 11% in user code and 3% waiting for their hosts. The tenth of the machines with the latest packets lay on 33% of the exchanges, and on 51% of the slowest 1%.
+Only 10% of those crossed a saturated relay, as did 10% of all exchanges. So the tail follows the machines more than the relays' queues.
+
+## 640 relays, with the released daemon
+
+An hour later we repeated the second run twice with `afb72090`, seed 8301 and fresh machines each time. The load lasted 100 s, and the kill came last, so that recovery from the cut could be timed. **Neither run has valid timing.**
+
+| | First | Second |
+|---|--:|--:|
+| Waiting for the host: mean; worst machine | 22; 52% | 22; 54% |
+| Packets late, p99: all; worst machine | 15; 37 ms | 43; 514 ms |
+| Added p99 across saturated relays, of 8 and 5 flows | 84 ms | 57 ms |
+| Slowest teardown; false ones | 3.3 s; 0 | 3.4 s; 95 |
+| Refusal p99 | 27 ms | 1,014 ms |
+| Longest gap | 15.8 s | 1.7 s |
+| Stall p99 with a standby; with a guard | 1.1; 1.5 s | 1.3; 1.9 s |
+| After the cut, p99 and goodput had recovered in | 0 s | 0 s; not within 16 s |
+
+P1 held for 11 million cells, and every stream that could resume did. The second run's worst figures fall between 66 and 71 s, and its longest gaps all cross the machine with the latest packets.
+The first run's two long gaps, of 15.8 and 8.8 s, share an exit on the paused machine, and start exactly where the checker stops excusing that pause.
+We suspect the servers' own TCP, whose timeout the held packets had raised to many seconds, but kept no record of those sockets.
+
+**We did not run 6,500 relays again.** That was to follow only a valid run of 640 that keeps the promises. The valid ones missed P4 or P5, and these two show that the hosts decide the timing, at the same packet rate.
+What stands in the way is therefore machines with steady CPU time, and then the refusals that cross a saturated 5 Mbit/s line.
+
 ## Full size, on contended hosts
 
 6,500 relays and 60,000 clients on 256 virtual machines of 8 cores, with the daemon of `105fe504` and seed 8102. One run.
