@@ -34,3 +34,8 @@ The slow reader's argument is the weakest. Its control has free memory, while th
 ahead for everybody, so the limit states it. One block of 101 s with free memory was never reproduced, and remains unexplained.
 
 The row for relays that fail every second or two was listed as a wrong answer. Its refusals are true when they are given, and plain TCP would wait out each fault, so it moved to the stalls and remains an open bug.
+
+## Known issues by situation
+
+The page later had about 60 rows under the five promises, each a symptom and its conditions. A bug that breaks several promises had several rows or an arbitrary one, one row was there twice, and no row had a name.
+It is now grouped by the situation that a reader can recognize, such as a slow client or a failing relay. Each row names its bug and its promises. A script compared the numbers and test names before and after, so that merging lost none.

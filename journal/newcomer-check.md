@@ -31,3 +31,10 @@ The units had never run. This was Debian 12 with Linux 6.1 in an emulated machin
 The network guide and the troubleshooting page now say that such a client needs a configuration file with `testing_network`.
 
 Not run: `cargo install`, and `scripts/test` as a whole.
+
+## Before 0.4.0
+
+Another model followed the first steps on loopback, once with `e66f9a94` and once with the release: `testnet up`, `client --network`, a public and a private service, and a relay with a reload and an upgrade. Every command worked. The package was not installed again.
+
+Three steps were missing from the guides: how to get a test network's network file, how to start a relay without the package, and that a client without a file needs no `--config` for `serve`.
+A comparison with the code also found two outdated statements: a test of name servers that had been deleted, and a limit after a route change that had been fixed.

@@ -30,7 +30,7 @@ The minimum passed the unit model. A real kernel sometimes offers more than a tu
 **A shorter route** was suspected of lowering goodput too. We could not confirm it: 55 ms less gave 8.2 to 8.4 Mbit/s with one or six downloads (four runs before these changes, three after).
 
 **Tests.** `downloads_fill_the_line_again_after_their_route_has_become_longer` has the six downloads. Its variants for one and for a few fail without the trial.
-`longer-server-route.toml` is an expected failure.
+`longer-server-route.toml` was an expected failure until [limits rose by themselves](../rising-limits.md), and must now pass.
 
 **A further attempt.** In a traced slow run, the new round trips were 39, 46 and 55 ms instead of 65, and the rest counted as delay. Taking the mean of the late refills gave 60 to 62 ms,
 but 11 of 24 runs stayed below 6 Mbit/s, against 3 of 12, so it was not kept. In two traces the limit then stayed flat for over 10 s, at 67 to 75% of the line, while servers reported almost no delay.
