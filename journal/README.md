@@ -188,3 +188,4 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [promise-check-link-4](promise-check-link-4.md): The same after 0.3.0, with the review of the changed tests.
 - [promise-check-upgrades](promise-check-upgrades.md): The same with upgrades, `finchway run`, UDP and restored windows.
 - [promise-check-bridges](promise-check-bridges.md): The same with bridges, early replies and fewer heartbeats.
+- [promise-check-0.4](promise-check-0.4.md): The same for 0.4.0, with P3, lost stores and upgrades from the previous build.

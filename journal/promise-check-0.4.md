@@ -2,7 +2,7 @@
 
 The check is by a model that wrote none of the product's code. It reviewed each change after `e66f9a94`, and took its final record with a release build of `afb72090`.
 
-In 14 runs with 6,540 streams, 1.8 GB and 289 faults, no stream had a wrong byte or a false end of file, and no request ran twice. **P1 and P2 held. P3 held under steady load,
+In 14 runs with 6,540 streams, 1.8 GB and 288 faults, no stream had a wrong byte or a false end of file, and no request ran twice. **P1 and P2 held. P3 held under steady load,
 but not while load starts. P4 and P5 were missed under faults**, mostly by streams to a hidden service and by single refusals.
 
 ## Method
@@ -25,7 +25,7 @@ As a control for P3, the `fifo` scheduler of `e66f9a94` gave 5 s.
 | Bursts of 80 requests with equal credentials, with faults and upgrades | 2,511 | 28 | 133 | 1.4; 3.3 |
 | A service's stores lose their disks, in turn and together | 167 | 40 | 7 | none; 2.7 |
 | The address of a service or a visitor changes | 309 | 14 | 27 | none; 3.8 |
-| Clients behind obfs4 bridges, a proxy or both, which fail too | 561 | 17 | 0 | 0.7; none |
+| Clients behind obfs4 bridges, a proxy or both, which fail too | 561 | 16 | 0 | 0.7; none |
 | Sparse chats and pages at 0 to 5% loss, for tail and refresh packets | 119 | 0 | 0 | under 0.5 |
 | 100 streams for an exit with 30 circuits; excluded relays; a full table of UDP flows | 109 | 8 | 0 | 0.6; none |
 
@@ -72,7 +72,7 @@ The first four are known issues.
 | Find | Evidence |
 |---|---|
 | An upload through a bridge and a proxy stays at 0.57 Mbit/s on idle lines of 10 Mbit/s | For over 70 s, in both runs of one seed, after the bridge and the proxy had failed. The client's `status` showed 5% of its uplink. We did not trace it |
-| When a service's address changes, uploads to it wait for the teardown | 3.2 to 3.8 s in most changes, while chat takes about 0.8 s. By reading, a session's lanes ignore `CircuitHealth::Overdue`, which the pool uses for a transfer whose standby is dead too. `e66f9a94` also had gaps of 3.7 s |
+| When a service's address changes, uploads to it wait for the teardown | 3.2 to 3.8 s in most changes, while chat takes 0.7 to 1.2 s. By reading, a session's lanes ignore `CircuitHealth::Overdue`, which the pool uses for a transfer whose standby is dead too. `e66f9a94` also had gaps of 3.7 s |
 | A delay of 2 s on a client's line, for 8 s, tears its circuits down | 14 teardowns, and chat gained 10 s, on two seeds of that network. `e66f9a94` had 10 and 3 teardowns, and 9.0 and 7.6 s. Two seeds cannot show whether the new rule for [late confirmations](bugs/n-teardown-after-paused-machine.md) made it worse |
 | Chat is delayed while load starts, and refusals under faults | As in the table of promises |
 | An exit that returns from a pause or cut of 7 s sends the datagrams of a flow that has ended | The server got them after those of the next flow, from the old address. In five such faults, 135 of 2,243 came late, and none twice. The manual now promises order only within a flow |
