@@ -396,7 +396,6 @@ impl Admission {
         let capacity = Capacity {
             uplink_rate,
             saturated_rate: uplink.get_saturated_rate(),
-            paced_rate: (uplink_rate != uplink.get_ceiling()).then(|| uplink.get_rate()),
             proven_rate: (state.is_limited_to_proven_rate && uplink_rate.is_none())
                 .then(|| uplink.get_rate()),
             is_tested: state.is_line_tested,

@@ -62,8 +62,6 @@ pub struct Capacity {
     pub uplink_rate: Option<u64>,
     /// The throughput of an uplink that is full, whose `uplink_rate` may be unknown or outdated.
     pub saturated_rate: Option<u64>,
-    /// The rate controller's present rate, if `uplink_rate` is measured. It falls first when the line slows.
-    pub paced_rate: Option<u64>,
     /// A lower bound of a relay's uplink, while there is no `uplink_rate`.
     pub proven_rate: Option<u64>,
     /// A test of the line has given `proven_rate`, so the line may be no faster.
@@ -106,16 +104,14 @@ impl Capacity {
             .is_some_and(|rate| required_rate * 100 / UNMEASURED_RATE_PERCENT > rate.max(min_rate))
     }
 
-    /// Returns what the node can send at present, if it has a capacity or a tested lower bound.
-    pub fn get_present_rate(&self) -> Option<u64> {
-        let known_rate = (self.uplink_rate).or(self.proven_rate.filter(|_| self.is_tested))?;
-        Some(known_rate.min(self.paced_rate.unwrap_or(u64::MAX)))
+    /// Returns the capacity, or else the lower bound that a test has given.
+    pub fn get_known_rate(&self) -> Option<u64> {
+        (self.uplink_rate).or(self.proven_rate.filter(|_| self.is_tested))
     }
 
-    /// Like [`Self::compute_flow_count`], by [`Self::get_present_rate`].
-    pub fn compute_present_flow_count(&self) -> usize {
-        (self.get_present_rate())
-            .map_or(usize::MAX, |rate| (rate / UPLINK_RATE_PER_CIRCUIT) as usize)
+    /// Like [`Self::compute_flow_count`], by [`Self::get_known_rate`].
+    pub fn compute_known_flow_count(&self) -> usize {
+        (self.get_known_rate()).map_or(usize::MAX, |rate| (rate / UPLINK_RATE_PER_CIRCUIT) as usize)
     }
 
     /// Returns for how many circuits, and how many streams, the uplink has room.

@@ -187,7 +187,7 @@ impl Ledger {
                 let burst = self.get_burst(now).unwrap_or(Burst {
                     started_at: now,
                     refused_at: now,
-                    remaining_count: capacity.compute_present_flow_count(),
+                    remaining_count: capacity.compute_known_flow_count(),
                     bulk_rate: usage.bulk_rate,
                 });
                 self.burst = Some(Burst {

@@ -356,12 +356,12 @@ fn decide_readmission(capacity: &Capacity, usage: &Usage, role: HopRole) -> Resu
 /// Bulk has already yielded to the previous ones, so only the increase is limited.
 pub fn compute_start_limit(capacity: &Capacity, usage: &Usage) -> Option<usize> {
     let used_rate = usage.load.relayed_rate.max(usage.load.interactive_rate);
-    let utilization = used_rate as f64 / capacity.get_present_rate()? as f64;
+    let utilization = used_rate as f64 / capacity.get_known_rate()? as f64;
     let share = match usage.is_crowd {
         true => START_INCREASE_SHARE,
         false => START_INCREASE_SHARE / utilization.min(1.0).powi(3),
     };
-    let increase = (capacity.compute_present_flow_count() as f64 * share) as usize;
+    let increase = (capacity.compute_known_flow_count() as f64 * share) as usize;
     Some(MIN_STARTING_COUNT.max(increase.saturating_add(usage.previous_start_count)))
 }
 
@@ -369,19 +369,21 @@ pub fn compute_start_limit(capacity: &Capacity, usage: &Usage) -> Option<usize> 
 fn check_pace(capacity: &Capacity, usage: &Usage, class: RequestClass) -> Result<(), Refusal> {
     let (Some(role), Some(rate), Some(max_count)) = (
         class.get_paced_role(),
-        capacity.get_present_rate(),
+        capacity.get_known_rate(),
         compute_start_limit(capacity, usage),
     ) else {
         return Ok(());
     };
     let reason = select_pace_reason(capacity, usage, rate);
     let starting_rate = usage.starting_circuits.get_used_count() as u64 * START_BYTES;
-    let (max_percent, reserved_rate) = match usage.is_crowd {
-        true => (CROWD_LOW_RATE_PERCENT, starting_rate),
-        false if usage.burst_duration >= START_DURATION => (BURST_LOW_RATE_PERCENT, 0),
-        false => (MAX_LOW_RATE_PERCENT, 0),
+    // Outside a burst, the low-rate load must not start one: it would become a crowd, and lock others out.
+    let exceeds_limit =
+        |percent, reserved_rate| usage.load.interactive_rate + reserved_rate > rate / 100 * percent;
+    let is_overloaded = match usage.is_crowd {
+        true => exceeds_limit(CROWD_LOW_RATE_PERCENT, starting_rate),
+        false => usage.burst_duration >= START_DURATION && exceeds_limit(BURST_LOW_RATE_PERCENT, 0),
     };
-    if usage.load.interactive_rate + reserved_rate > rate / 100 * max_percent {
+    if is_overloaded {
         // A final refusal does not prolong a crowd, or a few clients could keep the lower limit for good.
         return Err(match reason.is_momentary() {
             true => RefusalScope::Pace.to_refusal(reason),

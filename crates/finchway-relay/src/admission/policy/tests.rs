@@ -26,7 +26,6 @@ impl Node {
             capacity: Capacity {
                 uplink_rate: None,
                 saturated_rate: None,
-                paced_rate: None,
                 proven_rate: None,
                 is_tested: false,
                 max_circuits: None,
@@ -240,26 +239,17 @@ fn starting_circuits_of_a_crowd_count_toward_its_low_rate_limit() {
 }
 
 #[test]
-fn low_rate_load_near_the_paced_rate_defers_new_circuits_and_spares() {
-    for (paced_percent, low_rate_percent, is_admitted) in
-        [(100, 60, true), (100, 80, false), (10, 8, false)]
-    {
-        let mut node = create_loaded_node(0);
-        node.capacity.paced_rate = Some(10 * paced_percent * UPLINK_RATE_PER_CIRCUIT);
-        node.load.interactive_rate = 10 * low_rate_percent * UPLINK_RATE_PER_CIRCUIT;
-        let _spare = node.ledger.circuits.create_lease(None, TENTH_WEIGHT);
-        let role = HopRole::Middle;
-        for class in [
-            create_circuit_class(Normal, role),
-            RequestClass::Readmission { role },
-        ] {
-            assert_eq!(
-                admits_client(&mut node, None, class),
-                is_admitted,
-                "{class:?} at {low_rate_percent}%"
-            );
-        }
+fn low_rate_load_alone_starts_no_crowd() {
+    let mut node = create_loaded_node(0);
+    (node.capacity.proven_rate, node.capacity.is_tested) = (node.capacity.uplink_rate.take(), true);
+    node.load.interactive_rate = 800 * UPLINK_RATE_PER_CIRCUIT;
+    let new_user = create_circuit_class(Normal, HopRole::Guard);
+    for _ in 0..10 {
+        admits_client(&mut node, None, new_user);
+        node.now += START_DURATION / 2;
     }
+    node.set_interactive_rate(400 * UPLINK_RATE_PER_CIRCUIT);
+    assert_eq!(node.find_refusal(new_user), None);
 }
 
 #[test]
