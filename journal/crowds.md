@@ -242,3 +242,12 @@ These runs had starts as bytes, except three of `slowed-guard`.
 - In `slowed-guard`, the crowd's size is now judged by the present rate. The 150 requests are a crowd, so only 6 to 30 are admitted, although 69 would fit. Before that change, four of five runs had false teardowns.
 - Its remaining cause is the rate controller. In a trace it kept 418 kB/s on a line of 250 for 11 s, with a delay of 10 to 60 ms that it took for noise of 30 ms.
   Counting a mean delay over 50 ms as a full line therefore changed nothing in two runs, and we removed it.
+
+### Two rules taken back
+
+The release's first full check failed `greedy-low-rate:short:two-clients:uploads` on one kernel: a guard refused all ten downloads and 15 fetches of the other clients. It had answered `uplink_test` 45 times, and then `interactive_load` 29 times.
+By reading, the new limit of 70% made low-rate load alone count as an excess of starts. The others' retries then became a crowd, whose limit of 28% the two busy clients kept exceeded. That is the lockout which the scenario exists for.
+On ten more seeds no stream failed, but every run had 1 to 10 refusals, where the earlier code had any in two.
+
+We removed that limit, and with it the pace by the controller's present rate, the probable cause of the new refusals in `home-relay`. Commit `afb72090` has both.
+So the gains of the previous table are presumably lost, and the known issues have their earlier figures. The crowd's own rules stay; its three runs above were not repeated.

@@ -58,7 +58,7 @@ An hour later we repeated the second run twice with `afb72090`, seed 8301 and fr
 | After the cut, p99 and goodput had recovered in | 0 s | 0 s; not within 16 s |
 
 P1 held for 11 million cells, and every stream that could resume did. The second run's worst figures fall between 66 and 71 s, and its longest gaps all cross the machine with the latest packets.
-The first run's two long gaps, of 15.8 and 8.8 s, share an exit on the paused machine, and start exactly where the checker stops excusing that pause.
+The first run's two long gaps, of 15.8 and 8.8 s, share an exit on the paused machine, and start where the checker stops excusing that pause.
 We suspect the servers' own TCP, whose timeout the held packets had raised to many seconds, but kept no record of those sockets.
 
 **We did not run 6,500 relays again.** That was to follow only a valid run of 640 that keeps the promises. The valid ones missed P4 or P5, and these two show that the hosts decide the timing, at the same packet rate.
