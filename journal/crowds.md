@@ -249,5 +249,5 @@ The release's first full check failed `greedy-low-rate:short:two-clients:uploads
 By reading, the new limit of 70% made low-rate load alone count as an excess of starts. The others' retries then became a crowd, whose limit of 28% the two busy clients kept exceeded. That is the lockout which the scenario exists for.
 On ten more seeds no stream failed, but every run had 1 to 10 refusals, where the earlier code had any in two.
 
-We removed that limit, and with it the pace by the controller's present rate, the probable cause of the new refusals in `home-relay`. Commit `afb72090` has both.
+We removed that limit, and with it the pace by the controller's present rate, the probable cause of the new refusals in `home-relay`. Commit `afb72090` has both. On the same ten seeds, two runs then had refusals, and `home-relay` had none.
 So the gains of the previous table are presumably lost, and the known issues have their earlier figures. The crowd's own rules stay; its three runs above were not repeated.

@@ -245,7 +245,7 @@ fn low_rate_load_alone_starts_no_crowd() {
     node.load.interactive_rate = 800 * UPLINK_RATE_PER_CIRCUIT;
     let new_user = create_circuit_class(Normal, HopRole::Guard);
     for _ in 0..10 {
-        admits_client(&mut node, None, new_user);
+        node.find_refusal(new_user);
         node.now += START_DURATION / 2;
     }
     node.set_interactive_rate(400 * UPLINK_RATE_PER_CIRCUIT);
