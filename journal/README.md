@@ -175,6 +175,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 [Performance](../docs/performance.md) has the current figures.
 
 - [baseline](baseline.md): The first complete version.
+- [release-0.4-figures](release-0.4-figures.md): The single runs behind the figures of 0.4.0.
 - [release-0.2-sweep](release-0.2-sweep.md): The builds behind the figures of 0.2.0, and what became worse.
 - [random-networks](random-networks.md): Where exchanges waited on networks that nobody tuned for, and the faults between mechanisms.
 - [performance-0.1](performance-0.1.md): Latency and goodput of 0.1.0.
