@@ -44,7 +44,7 @@ Only 10% of those crossed a saturated relay, as did 10% of all exchanges. So the
 
 ## 640 relays, with the released daemon
 
-An hour later we repeated the second run twice with `afb72090`, seed 8301 and fresh machines each time. The load lasted 100 s, and the kill came last, so that recovery from the cut could be timed. **Neither run has valid timing.**
+An hour later we repeated the second run twice with `afb72090`, which differs from the release by [two rules of admission](crowds.md#two-rules-taken-back). We used seed 8301 and fresh machines each time. The load lasted 100 s, and the kill came last, so that recovery from the cut could be timed. **Neither run has valid timing.**
 
 | | First | Second |
 |---|--:|--:|

@@ -21,3 +21,8 @@ The exit's run of 61703 missed such a target too.
 
 The tables of latency, browsing and failover ran separately, and the host did not disturb any of their three seeds. We kept no logs, and only three failed checks of each run.
 So the failed stream of `many-circuits` with seed 61702 has no known cause. The tables that they replace, with fq_codel and cake in virtual time, are in `afb72090:docs/performance.md`.
+
+## Pages beside eight browsers
+
+The slower page of `browsers-8` has become slower since 0.3.0. In virtual time, on seeds 1 and 2, it took 11.6 and 12.1 s with 0.3.0, 13.5 s and longer than the run with `e66f9a94`, and 18.4 and 20.2 s with `06060e62`.
+The total goodput and that of the downloads were equal, so the other browsers gained what the page lost. Our guess is that their new circuits now start faster, and so spend more time with a young flow's weight. We did not test it.

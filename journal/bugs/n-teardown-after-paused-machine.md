@@ -20,6 +20,9 @@ A connection whose handshake meets the pause is worst, because its first sample 
 **Fix.** The allowance is for a standing queue, which delays every write. Links between relays already noted when TCP had acknowledged a write; now clients' links do too, at the cost of one `ioctl` about every 0.4 s.
 One prompt confirmation ends the allowance, and one late one does not start it. A new link has no confirmations, so its handshake's round trip counts until the first.
 
+**Cost, not established.** A queue that appears at once earns its allowance later. A sudden delay of 2 s on a client's line caused 14 false teardowns on each of two seeds, against 10 and 3 before.
+In `bloated-client-line`, whose queue grows gradually, two of three runs had one, against three of four.
+
 **Not chosen.** Reading the time of the last ACK at the deadline costs no periodic call, but needs a history of writes, and a peer whose output alone is cut keeps that time recent.
 
 **Probes needed no repair**, contrary to our first guess: their mean ignores a late sample unless three stalls in a row confirm it.
