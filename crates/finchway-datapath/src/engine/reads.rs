@@ -148,7 +148,7 @@ impl Engine {
             .links
             .read_plaintext(key, &mut plaintext, &mut self.context);
         if let Err(error) = self.handle_frames(key, plaintext.as_slice()) {
-            tracing::debug!(%error, "protocol violation on a link");
+            tracing::warn!("closing a link for a protocol violation: {error}");
             #[cfg(any(test, feature = "testing"))]
             self.context.violations.push(error);
             self.close_link(key, TeardownReason::ProtocolViolation);

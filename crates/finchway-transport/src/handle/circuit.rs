@@ -115,6 +115,10 @@ impl Circuit {
             CircuitEvent::Message(ControlMessage::Extended(reply)) => Ok(reply),
             CircuitEvent::Message(ControlMessage::ExtendFailed(failure)) => Err(failure.into()),
             _ => {
+                tracing::warn!(
+                    position = self.position,
+                    "closing a circuit for a protocol violation: expected a handshake reply"
+                );
                 self.close();
                 Err(BuildError::Closed(Report {
                     position: self.position.checked_sub(1),

@@ -63,7 +63,14 @@ impl Forwarder {
         links: &mut Links,
         context: &mut Context,
     ) {
-        tracing::debug!(%error, "protocol violation on a circuit");
+        if let Some(channel) = self.channels.get(key) {
+            tracing::warn!(
+                is_inbound = channel.is_inbound,
+                is_forwarding = matches!(channel.role, Role::Forwarding(_)),
+                last_position = ?channel.onion.get_last_position(),
+                "closing a circuit for a protocol violation: {error}"
+            );
+        }
         #[cfg(any(test, feature = "testing"))]
         context.violations.push(error);
         self.tear_down_circuit(key, TeardownReason::ProtocolViolation, links, context);
@@ -133,6 +140,12 @@ impl Forwarder {
                 report = channel
                     .onion
                     .open_report(ReportKind::Teardown, sealed_report);
+                if report.reason == TeardownReason::ProtocolViolation {
+                    tracing::warn!(
+                        position = ?report.position,
+                        "a hop has reported a protocol violation, or has sent an invalid teardown report"
+                    );
+                }
             }
             context.statistics.circuit_count -= 1;
             count_reason(&mut context.statistics.teardown_counts, report.reason);
