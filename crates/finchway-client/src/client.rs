@@ -27,7 +27,7 @@ use finchway_transport::{
 };
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tokio::{sync::broadcast, time::timeout};
+use tokio::{sync::broadcast, task::spawn_blocking, time::timeout};
 
 pub use self::{
     data_stream::DataStream,
@@ -89,6 +89,8 @@ struct State {
     /// or sees it.
     requests: Mutex<RequestRules>,
     latest_error: Mutex<Option<(Instant, String)>>,
+    /// Keeps the directory locked until a shutdown. The tasks, which end later, have weak handles.
+    data_directory: Mutex<Option<Arc<DataDirectory>>>,
 }
 
 struct RequestRules {
@@ -111,12 +113,7 @@ impl ClientCore {
         let connector = start_connector(settings, &data_directory)?;
         let services = ClientServices {
             data_path: DataPath::start(&settings.data_path).map_err(ClientError::Io)?,
-            subscriber: start_subscriber(
-                settings,
-                data_directory.clone(),
-                &pool,
-                connector.clone(),
-            )?,
+            subscriber: start_subscriber(settings, &data_directory, &pool, connector.clone())?,
             connector,
             network_monitor: NetworkMonitor::start(),
             awake_count: Arc::default(),
@@ -223,6 +220,8 @@ impl ClientCore {
 
     /// Rejects further requests, resets the open streams, and waits up to 30 s until their far ends
     /// have confirmed that. Each [`SocketStream`] must be polled meanwhile.
+    ///
+    /// Another client can then use the data directory, unless the caller still has a reference to it.
     pub async fn shut_down(&self) {
         self.0.requests.lock().is_shutting_down = true;
         self.0.hidden.stop_services().await;
@@ -231,6 +230,11 @@ impl ClientCore {
             tracing::warn!(
                 "not all resets of open streams were confirmed within {SHUTDOWN_TIMEOUT:?}"
             );
+        }
+        let data_directory = self.0.data_directory.lock().take();
+        if let Some(data_directory) = data_directory.and_then(Arc::into_inner) {
+            // The drop waits for unsaved files.
+            let _ = spawn_blocking(move || drop(data_directory)).await;
         }
     }
 
@@ -255,13 +259,14 @@ impl ClientCore {
             Some(directory) => directory.load_or_create_identity_key()?,
             None => IdentityKey::generate(),
         };
+        let weak_directory = (data_directory.as_deref()).map(DataDirectory::create_weak_handle);
         let tasks = TaskGroup::default();
         let (identity, routing) = (identity_key.get_identity(), Routing::new(settings)?);
         let driver = Driver::start(
             pool,
             services.clone(),
             identity_key,
-            data_directory.clone(),
+            weak_directory.clone(),
             &tasks,
         );
         let driver = Arc::new(driver);
@@ -271,12 +276,13 @@ impl ClientCore {
             driver.clone(),
             tasks.clone(),
             paths,
-            data_directory,
+            weak_directory,
         );
         Ok(Self(Arc::new(State {
             identity,
             hidden: hidden.inspect_err(|_| tasks.cancel_tasks())?,
             latest_error: Mutex::default(),
+            data_directory: Mutex::new(data_directory),
             requests: Mutex::new(RequestRules {
                 routing,
                 is_shutting_down: false,
@@ -301,7 +307,7 @@ fn start_connector(
 
 fn start_subscriber(
     settings: &ClientSettings,
-    data_directory: Arc<DataDirectory>,
+    data_directory: &DataDirectory,
     pool: &Pool,
     connector: Connector,
 ) -> Result<Subscriber, DirectoryError> {
@@ -311,7 +317,8 @@ fn start_subscriber(
         excluded_relays: settings.paths.excluded_relays.clone(),
         fallback_caches: settings.fallback_caches.clone(),
     };
-    Subscriber::start_with_sources(settings.directory.clone(), Some(data_directory), sources)
+    let weak_directory = Some(data_directory.create_weak_handle());
+    Subscriber::start_with_sources(settings.directory.clone(), weak_directory, sources)
 }
 
 impl Drop for State {

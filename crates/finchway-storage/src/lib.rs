@@ -14,6 +14,7 @@ mod summary_file;
 use std::{
     fs::{File, TryLockError},
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -38,9 +39,20 @@ const SPARE_FILE_BYTES: usize = 4096;
 #[derive(Debug)]
 pub struct DataDirectory {
     path: PathBuf,
-    state_writer: StateWriter,
+    state_writer: Arc<StateWriter>,
     /// The kernel releases the lock when the process ends, so a crash leaves no stale lock.
-    _lock_file: File,
+    /// `None` in the result of [`Self::create_weak_handle`].
+    lock_file: Option<File>,
+}
+
+impl Drop for DataDirectory {
+    fn drop(&mut self) {
+        if let Some(lock_file) = &self.lock_file {
+            self.state_writer.close();
+            // A close would keep the lock while another thread's child is between `fork` and `execve`.
+            let _ = lock_file.unlock();
+        }
+    }
 }
 
 impl DataDirectory {
@@ -57,8 +69,8 @@ impl DataDirectory {
                 file::remove_temporary_files(&path)?;
                 Ok(Self {
                     path,
-                    state_writer: StateWriter::default(),
-                    _lock_file: lock_file,
+                    state_writer: Arc::default(),
+                    lock_file: Some(lock_file),
                 })
             }
             Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path }),
@@ -66,6 +78,16 @@ impl DataDirectory {
                 Err(StorageError::from_io("lock", &lock_path, cause))
             }
         }
+    }
+
+    /// Returns a handle that does not keep the directory locked, for tasks that may outlive their
+    /// owner. Its writes are discarded once the result of [`Self::open`] has been dropped.
+    pub fn create_weak_handle(&self) -> Arc<Self> {
+        Arc::new(Self {
+            path: self.path.clone(),
+            state_writer: self.state_writer.clone(),
+            lock_file: None,
+        })
     }
 
     pub fn get_path(&self) -> &Path {

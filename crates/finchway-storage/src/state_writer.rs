@@ -5,7 +5,10 @@
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::Duration,
 };
@@ -17,7 +20,6 @@ use crate::{StorageError, file, spare_file, summary_file};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Dropping it waits for one last attempt at each unsaved file.
 #[derive(Default)]
 pub struct StateWriter(Arc<Queue>);
 
@@ -25,6 +27,8 @@ pub struct StateWriter(Arc<Queue>);
 struct Queue {
     files: Mutex<BTreeMap<PathBuf, UnsavedFile>>,
     change: Condvar,
+    /// Accessed only while `files` is locked.
+    is_closed: AtomicBool,
 }
 
 #[derive(Default)]
@@ -44,6 +48,9 @@ struct UnsavedFile {
 impl StateWriter {
     pub fn write_file(&self, path: PathBuf, content: Zeroizing<Vec<u8>>, summary: Option<String>) {
         let mut files = self.0.files.lock();
+        if self.0.is_closed.load(Relaxed) {
+            return;
+        }
         let file = files.entry(path.clone()).or_default();
         file.content = Arc::new(content);
         file.summary = summary;
@@ -98,6 +105,19 @@ impl StateWriter {
         paths.iter().all(|path| path.exists())
     }
 
+    /// Waits for one last attempt at each unsaved file, and discards later writes. No thread may
+    /// write after the data directory is unlocked.
+    pub fn close(&self) {
+        let mut files = self.0.files.lock();
+        self.0.is_closed.store(true, Relaxed);
+        for file in files.values_mut() {
+            file.is_last_request = true;
+            file.request_count += 1;
+        }
+        drop(files);
+        self.flush_writes(Duration::MAX);
+    }
+
     fn request_attempt(&self, path: &Path, file: &mut UnsavedFile) {
         file.request_count += 1;
         self.0.change.notify_all();
@@ -109,17 +129,6 @@ impl StateWriter {
                 .inspect_err(|error| tracing::warn!("cannot start to write {path:?}: {error}"))
                 .is_ok();
         }
-    }
-}
-
-impl Drop for StateWriter {
-    fn drop(&mut self) {
-        // No thread may write after the data directory is unlocked.
-        for file in self.0.files.lock().values_mut() {
-            file.is_last_request = true;
-            file.request_count += 1;
-        }
-        self.flush_writes(Duration::MAX);
     }
 }
 

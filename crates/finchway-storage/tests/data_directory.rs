@@ -8,6 +8,7 @@ use std::{
 
 use finchway_protocol::identity::Identity;
 use finchway_storage::{DataDirectory, StorageError, load_or_create_identity_key};
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, getpid, pidfd_getfd, pidfd_open};
 use tempfile::tempdir;
 
 fn load_identity(path: &Path) -> Result<Identity, StorageError> {
@@ -169,4 +170,25 @@ fn replaced_file_keeps_its_mode() {
     fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
     finchway_storage::store_state(&path, 1, &7).unwrap();
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o640);
+}
+
+#[test]
+fn drop_unlocks_although_a_forked_child_has_the_descriptor() {
+    let root = tempdir().unwrap();
+    let directory = DataDirectory::open(root.path()).unwrap();
+    let lock_path = root.path().canonicalize().unwrap().join("lock");
+    let mut entries = fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let entry =
+        entries.find(|entry| fs::read_link(entry.path()).is_ok_and(|path| path == lock_path));
+    let number = entry
+        .unwrap()
+        .file_name()
+        .to_str()
+        .unwrap()
+        .parse()
+        .unwrap();
+    let process = pidfd_open(getpid(), PidfdFlags::empty()).unwrap();
+    let _duplicate = pidfd_getfd(process, number, PidfdGetfdFlags::empty()).unwrap();
+    drop(directory);
+    DataDirectory::open(root.path()).unwrap();
 }

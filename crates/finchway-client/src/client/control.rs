@@ -92,7 +92,7 @@ impl ClientCore {
             Driver::read_clock(),
         );
         let connector = start_connector(settings, &data_directory)?;
-        let subscriber = start_subscriber(settings, data_directory, &pool, connector)?;
+        let subscriber = start_subscriber(settings, &data_directory, &pool, connector)?;
         let mut views = subscriber.watch_view();
         while !(subscriber.get_view().is_usable() && subscriber.is_current()) {
             views
