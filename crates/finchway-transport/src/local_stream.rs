@@ -173,7 +173,10 @@ impl AsyncRead for LocalStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         self.0.run_application_operation(|state| {
-            let result = (state.download).read(buffer.initialize_unfilled(), state.is_broken);
+            // Initializing a large `buffer` at each poll would cost more than the copy.
+            let length = buffer.remaining().min(state.download.buffer.len());
+            let target = buffer.initialize_unfilled_to(length);
+            let result = state.download.read(target, state.is_broken);
             to_poll(result, &mut state.reader, context).map_ok(|length| buffer.advance(length))
         })
     }
@@ -282,5 +285,26 @@ impl Drop for LocalStreamIo {
         state.is_broken = true;
         wake_task(&mut state.reader);
         wake_task(&mut state.writer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::mem::MaybeUninit;
+
+    use super::*;
+
+    #[test]
+    fn read_initializes_only_what_it_fills() {
+        let (mut application, io) = create_pair(|| {});
+        io.write(&[IoSlice::new(b"data")]).unwrap();
+        let mut memory = [MaybeUninit::uninit(); 1024];
+        let mut buffer = ReadBuf::uninit(&mut memory);
+        let context = &mut Context::from_waker(Waker::noop());
+        for is_ready in [true, false] {
+            let poll = Pin::new(&mut application).poll_read(context, &mut buffer);
+            assert_eq!(poll.is_ready(), is_ready);
+            assert_eq!(buffer.initialized(), b"data");
+        }
     }
 }

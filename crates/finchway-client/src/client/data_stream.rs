@@ -68,11 +68,16 @@ impl ClientCore {
     }
 
     async fn drive_stream(self, mut task: StreamTask, cell: Arc<ResultCell>) {
-        let result = task.wait_for_result().await;
-        let _ = cell.set(result.map_err(|cause| self.record_failure(cause)));
-        match result {
-            Ok(()) => drop(task.close_socket(&self.0.tasks).await),
-            Err(_) => drop(task.abort_stream(&self.0.tasks).await),
+        let set_result = |result: Result<(), StreamError>| {
+            let _ = cell.set(result.map_err(|cause| self.record_failure(cause)));
+        };
+        match task.wait_for_result().await {
+            // The far end has finished, but a shutdown can still drop what the caller has not read.
+            Ok(()) => set_result(task.close_socket(&self.0.tasks).await),
+            Err(cause) => {
+                set_result(Err(cause));
+                task.abort_stream(&self.0.tasks).await;
+            }
         }
     }
 }

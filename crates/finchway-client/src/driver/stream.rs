@@ -43,6 +43,7 @@ struct Progress {
     has_opened: bool,
     /// `Some` once the stream has ended for its application.
     result: Option<Result<(), StreamError>>,
+    has_reported_end: bool,
     /// The pool has forgotten the stream.
     is_finished: bool,
 }
@@ -67,6 +68,7 @@ impl StreamTask {
                 records,
                 has_opened: false,
                 result: None,
+                has_reported_end: false,
                 is_finished: false,
             },
             attach_count: 0,
@@ -107,12 +109,15 @@ impl StreamTask {
         self.wait_for_release().await;
         if !self.progress.is_finished {
             let close = self.stream.close_released_socket();
+            self.progress.report_end(Ok(()));
             self.relay_in_background(tasks);
             close.await;
             return Ok(());
         }
         let result = self.stream.close_socket().await;
-        result.map_err(|reason| StreamError::from_reset(reason, false))
+        let result = result.map_err(|reason| StreamError::from_reset(reason, false));
+        self.progress.report_end(result);
+        result
     }
 
     /// Resets a failed stream. Returns the application's socket if it still needs a reply.
@@ -202,6 +207,16 @@ impl Progress {
         if self.result.is_none() {
             self.result = Some(result);
             self.records.lock().remove(&self.id);
+            // A success is reported once the application has been given all data.
+            if result.is_err() {
+                self.report_end(result);
+            }
+        }
+    }
+
+    /// Only the first call has an effect.
+    fn report_end(&mut self, result: Result<(), StreamError>) {
+        if !std::mem::replace(&mut self.has_reported_end, true) {
             let _ = self.events.send(ClientEvent::StreamEnded {
                 id: self.id,
                 result,
@@ -221,6 +236,7 @@ impl Progress {
 impl Drop for Progress {
     fn drop(&mut self) {
         self.record_result(Err(StreamError::ConnectionReset));
+        self.report_end(Err(StreamError::ConnectionReset));
         if !self.is_finished {
             // The pool accepts this event for any attachment.
             self.send_to_pool(0, StreamEvent::Closed(Err(ResetReason::ConnectionReset)));

@@ -326,3 +326,52 @@ async fn bootstrap_reports_a_bad_network_file_and_a_silent_authority() {
     };
     assert_contains(&problem, "no directory");
 }
+
+/// A runtime of one thread polls no cancelled task between the end of one client and the next start.
+#[tokio::test]
+async fn data_directory_is_free_after_a_shutdown_a_drop_and_a_failed_start() {
+    let testnet = Testnet::start_minimal();
+    let settings = create_client_settings(&testnet);
+    let path = testnet.directory.path().join("library");
+    let bootstrap = |timeout| ClientCore::bootstrap_with(&settings, &path, timeout);
+    let result = bootstrap(Duration::ZERO).await;
+    assert!(matches!(result, Err(ClientError::BootstrapTimeout { .. })));
+    drop(bootstrap(TIMEOUT).await.unwrap());
+
+    let client = bootstrap(TIMEOUT).await.unwrap();
+    let guards = client.get_status().guards;
+    let _stream = connect_loopback(&client, start_echo_server().port()).await;
+    client.shut_down().await;
+    let successor = bootstrap(TIMEOUT).await.unwrap();
+    assert_eq!(
+        successor.get_status().guards[0].identity,
+        guards[0].identity
+    );
+    drop(client);
+    assert!(DataDirectory::open(&path).is_err());
+}
+
+#[test]
+fn download_that_a_shutdown_truncates_is_reported_as_failed() {
+    let server = start_tcp_server(|mut socket| {
+        socket.read_to_end(&mut Vec::new()).unwrap();
+        socket.write_all(&PAYLOAD[..100_000]).unwrap();
+    });
+    run_with_client(&Testnet::start_minimal(), async |client| {
+        let mut events = client.subscribe();
+        let mut stream = connect_loopback(client, server.port()).await;
+        stream.shutdown().await.unwrap();
+        // The stream leaves its circuit when the client has all data, of which 64 KiB fit its buffer.
+        while !list_stream_counts(client).is_empty() {
+            sleep(Duration::from_millis(20)).await;
+        }
+        client.shut_down().await;
+        stream.read_to_end(&mut Vec::new()).await.unwrap_err();
+        stream.wait_for_result().await.unwrap_err();
+        loop {
+            if let ClientEvent::StreamEnded { result, .. } = events.recv().await.unwrap() {
+                break assert!(result.is_err());
+            }
+        }
+    });
+}
