@@ -118,8 +118,9 @@ pub struct NewStream {
     pub target: Target,
     /// Stream bytes that have already been read from `io`.
     pub early_data: Vec<u8>,
-    /// Written to `io` when the stream first opens, before any stream byte.
-    pub success_reply: Vec<u8>,
+    /// Written to `io` when the stream first opens, before any stream byte. `None` means that the
+    /// application already takes the stream for open, so its input is delivered even if it has aborted.
+    pub success_reply: Option<Vec<u8>>,
 }
 
 /// Commands between two engines, which the driver delivers in order.

@@ -42,13 +42,8 @@ impl ClientCore {
         let result = target.map_err(StreamFailure::from).and_then(|target| {
             self.start_stream(target, options, |data_path, target| {
                 let socket = socket.take().expect("the closure runs once");
-                let (early_data, reply) = (handover.early_data, handover.success_reply);
-                let needs_reply = !reply.is_empty();
-                let mut stream = data_path.create_stream(socket, target, early_data, reply)?;
-                if !needs_reply {
-                    stream.reply_early();
-                }
-                Ok(stream)
+                let reply = Some(handover.success_reply).filter(|reply| !reply.is_empty());
+                data_path.create_stream(socket, target, handover.early_data, reply)
             })
         });
         SocketStream {

@@ -86,15 +86,15 @@ impl ClientEnd {
         locator: StreamToken,
         token: StreamToken,
         target: Target,
-        success_reply: Vec<u8>,
+        success_reply: Option<Vec<u8>>,
         now: Instant,
     ) -> Self {
         Self {
             locator,
             token,
             far_end: None,
-            request: Some((target, success_reply)),
-            has_replied_early: false,
+            has_replied_early: success_reply.is_none(),
+            request: Some((target, success_reply.unwrap_or_default())),
             first_sent_at: None,
             confirmed_offset: 0,
             last_data_at: now,

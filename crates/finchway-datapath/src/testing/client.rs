@@ -91,7 +91,7 @@ impl Client {
             io: TcpStreamIo::wrap_socket(socket),
             target: Target::new("server", port as u16),
             early_data: Vec::new(),
-            success_reply: Vec::new(),
+            success_reply: Some(Vec::new()),
         };
         let node = &mut network.nodes[CLIENT];
         node.post_command(

@@ -145,12 +145,13 @@ impl DataPath {
     ///
     /// `early_data` are stream bytes that the caller has already read from `socket`.
     /// `success_reply` is written to `socket` when the stream first opens, before any stream byte.
+    /// `None` has the effect of [`Stream::reply_early`], before the worker can see a reset of `socket`.
     pub fn create_stream(
         &self,
         socket: tokio::net::TcpStream,
         target: Target,
         early_data: Vec<u8>,
-        success_reply: Vec<u8>,
+        success_reply: impl Into<Option<Vec<u8>>>,
     ) -> io::Result<Stream> {
         check_host_length(&target)?;
         Ok(Stream::create(
@@ -158,7 +159,7 @@ impl DataPath {
             socket.into_std()?,
             target,
             early_data,
-            success_reply,
+            success_reply.into(),
         ))
     }
 

@@ -40,7 +40,7 @@ impl Stream {
         socket: TcpStream,
         target: Target,
         early_data: Vec<u8>,
-        success_reply: Vec<u8>,
+        success_reply: Option<Vec<u8>>,
     ) -> Self {
         let socket = Arc::new(LinuxSocket(socket));
         let request = NewStream {
@@ -61,7 +61,7 @@ impl Stream {
             io,
             target,
             early_data: Vec::new(),
-            success_reply: Vec::new(),
+            success_reply: Some(Vec::new()),
         };
         (Self::start(inboxes, request, None), application)
     }
@@ -75,7 +75,7 @@ impl Stream {
             events,
             attach_count: 0,
             result: None,
-            has_opened: false,
+            has_opened: request.success_reply.is_none(),
             is_released: false,
             is_finished: false,
         };

@@ -14,6 +14,7 @@ mod exits;
 mod far_end_outages;
 mod faults;
 mod full_disk;
+mod handover;
 mod hidden_services;
 mod library;
 mod many_machines;
