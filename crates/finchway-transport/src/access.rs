@@ -97,6 +97,20 @@ impl AccessSettings {
                 return reject("bridges", cause);
             }
         }
+        for (name, command) in &self.transport_programs {
+            let is_program = |word: &String| {
+                word.starts_with('/')
+                    || !word
+                        .contains(|character: char| character == ':' || character.is_whitespace())
+            };
+            if !command.first().is_none_or(is_program) {
+                let cause = format!(
+                    "the first word of {name:?} is neither an absolute path nor a name in PATH; bridge \
+                     lines belong in the top-level key `bridges`, before the first table"
+                );
+                return reject("transport_programs", cause);
+            }
+        }
         if !self.bridges.is_empty() && self.list_bridge_guards().is_empty() {
             return reject("reachable_ports", "has the port of no bridge".to_owned());
         }

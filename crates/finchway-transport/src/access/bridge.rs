@@ -183,9 +183,15 @@ fn encode_arguments(transport: Option<&str>, text: &str) -> Result<String, Strin
             return Err(format!("has a non-ASCII character in argument {number}"));
         }
         let pair = word.split_once('=').filter(|(key, _)| !key.is_empty());
-        pairs.push(pair.ok_or_else(|| {
+        let pair = pair.ok_or_else(|| {
             format!("has no KEY=VALUE as argument {number}; a space may have split a value")
-        })?);
+        })?;
+        if is_obfs4 && pairs.iter().any(|(key, _)| *key == pair.0) {
+            return Err(format!(
+                "repeats a key in argument {number}; a wrapped line may be commented out only in part"
+            ));
+        }
+        pairs.push(pair);
     }
     match transport {
         None if !pairs.is_empty() => return Err("has arguments, but no transport".to_owned()),
@@ -270,6 +276,10 @@ mod tests {
                 "2 is a Client",
             ),
             ("# Secret", "no bridge line"),
+            (
+                "obfs4 192.0.2.7:1 GUARD cert=CERT iat-mode=0\n# obfs4 192.0.2.8:1 GUARD\ncert=CERT",
+                "only in part",
+            ),
         ] {
             let message = Bridge::parse_lines(&expand_line(line)).unwrap_err();
             assert!(message.contains(expected), "{line}: {message}");

@@ -1,5 +1,7 @@
 //! `upstream_proxy` and `bridges`. Their values are secrets, which serde's own errors would quote.
 
+use std::collections::BTreeMap;
+
 use finchway_client::{Bridge, UpstreamProxy};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use toml::{Table, Value};
@@ -45,6 +47,20 @@ impl Serialize for BridgeList {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(self.0.iter().map(|bridge| format!("{bridge} (redacted)")))
     }
+}
+
+/// A misplaced `bridges` or `upstream_proxy` can be among the entries.
+pub fn deserialize_transport_programs<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<BTreeMap<String, Vec<String>>, D::Error> {
+    let entries = Table::deserialize(deserializer)?.into_iter();
+    let programs = entries.map(|(name, value)| match value.try_into() {
+        Ok(command) => Ok((name, command)),
+        Err(_) => Err(de::Error::custom(format!(
+            "{name:?} is not an array of strings; a top-level key belongs before the first table"
+        ))),
+    });
+    programs.collect()
 }
 
 fn parse_entry(entry: &Value) -> Result<Vec<Bridge>, String> {

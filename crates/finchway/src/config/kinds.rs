@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use super::{
     Config, KindConfig, RelayLists, RelayReference,
-    access::{BridgeList, ProxyUrl},
+    access::{BridgeList, ProxyUrl, deserialize_transport_programs},
     sections::check_minimum,
     services::{ServiceEntry, check_services},
     warn_unless_loopback,
@@ -148,7 +148,7 @@ pub struct ClientConfig {
     upstream_proxy: Option<ProxyUrl>,
     #[serde(default)]
     bridges: BridgeList,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_transport_programs")]
     transport_programs: BTreeMap<String, Vec<String>>,
 }
 
@@ -158,6 +158,15 @@ impl ClientConfig {
             return Err(
                 file.reject_key("reachable_ports", "is empty; remove it to allow all ports")
             );
+        }
+        // TOML puts every key after a table's header into that table, which accepts any name.
+        let keys = Config::<Self>::list_keys();
+        let is_key = |name: &&String| keys.iter().any(|key| key.eq_ignore_ascii_case(name));
+        if let Some(name) = self.transport_programs.keys().find(is_key) {
+            return Err(file.reject_key(
+                &format!("transport_programs.{name}"),
+                "is a top-level key, not a transport; move it before the first table",
+            ));
         }
         let access = AccessSettings {
             reachable_ports: self.reachable_ports.clone().unwrap_or_default(),

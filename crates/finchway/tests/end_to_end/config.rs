@@ -274,3 +274,31 @@ fn mistyped_data_directory_is_rejected_unless_it_has_an_identity() {
         command.read_text();
     }
 }
+
+#[test]
+fn setting_that_lands_in_the_table_of_transports_is_rejected() {
+    let directory = TempDir::new().unwrap();
+    let bridge_line = format!("obfs4 192.0.2.7:443 {IDENTITY} cert=Secret iat-mode=0");
+    let create_command = |line: &str| {
+        let text = format!(
+            "data_directory = 'data'\n{}[transport_programs]\nother = ['/opt/my tools/other']\n{line}\n",
+            format_authorities()
+        );
+        create_check_command(&directory, "client", &text)
+    };
+    create_command("obfs4 = ['lyrebird', '-logLevel', 'INFO']").read_text();
+    for line in [
+        format!("bridges = ['{bridge_line}']"),
+        format!("bridges = '{bridge_line}'"),
+        format!("bridges = [{{ address = '192.0.2.7:443', guard = '{IDENTITY}' }}]"),
+        format!("Bridge = ['{bridge_line}']"),
+        format!("obfs4 = ['{bridge_line}']"),
+        format!("bridge = ['192.0.2.7:443', '{IDENTITY}']"),
+        format!("excluded_relays = ['{IDENTITY}']"),
+        "upstream_proxy = 'http://user:Secret@192.0.2.7:3128'".to_owned(),
+    ] {
+        let message = create_command(&line).read_error(2);
+        assert_contains(&message, "transport_programs");
+        assert!(!message.contains("Secret"), "{message}");
+    }
+}
