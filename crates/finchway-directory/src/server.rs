@@ -179,7 +179,7 @@ impl Server {
             .max(self.store.get_reported_relay_count());
         (relay_count >= MIN_REFERRAL_RELAY_COUNT).then(|| Response::Referral {
             relay_count,
-            caches: view.choose_caches(Vec::new(), REFERRAL_CACHE_COUNT),
+            caches: view.choose_caches(REFERRAL_CACHE_COUNT),
         })
     }
 

@@ -1,5 +1,6 @@
 //! Keeps a node's view of the network current.
 
+mod cache_addresses;
 mod clock;
 mod restricted;
 mod round;
@@ -14,10 +15,13 @@ use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
 use tokio::{
     sync::{Notify, watch},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
-use self::round::{Rounds, STARTING_KIND};
+use self::{
+    cache_addresses::CacheAddresses,
+    round::{Rounds, STARTING_KIND},
+};
 use crate::{
     AuthorityAddress, DirectoryError, DirectoryHandle, DirectorySettings, DirectoryStatus,
     NetworkView,
@@ -76,12 +80,16 @@ struct SubscriberState {
     /// Set if this node is a relay, which downloads from the authorities and not from caches.
     relay_identity: Option<Identity>,
     preferred_caches: Mutex<Vec<Identity>>,
+    cache_addresses: CacheAddresses,
     excluded_caches: Mutex<Vec<Identity>>,
     /// Set while the node hosts a hidden service: how long after its lists expire it asks no authority.
     hosting_delay_seconds: Mutex<Option<u64>>,
     /// On the wall clock, which runs during a suspend.
     last_round_time: Mutex<Option<UnixTime>>,
+    /// The end of the first round since the last one in which a server sent lists.
+    failing_since: Mutex<Option<Instant>>,
     overdue_round: Notify,
+    catch_up_request: Notify,
     refresh_request: Notify,
     is_paused: watch::Sender<bool>,
     paused_gauge: Gauge,
@@ -103,21 +111,28 @@ impl Subscriber {
         data_directory: Option<Arc<DataDirectory>>,
         sources: DownloadSources,
     ) -> Result<Self, DirectoryError> {
-        let store = ListStore::open(settings, None, data_directory)?;
-        Ok(Self::spawn_task(store, None, sources))
+        let store = ListStore::open(settings, None, data_directory.clone())?;
+        let cache_addresses = CacheAddresses::load(data_directory);
+        Ok(Self::spawn_task(store, None, sources, cache_addresses))
     }
 
     pub(crate) fn start_with_store(
         store: Arc<ListStore>,
         relay_identity: Option<Identity>,
     ) -> Self {
-        Self::spawn_task(store, relay_identity, DownloadSources::default())
+        Self::spawn_task(
+            store,
+            relay_identity,
+            Default::default(),
+            Default::default(),
+        )
     }
 
     fn spawn_task(
         store: Arc<ListStore>,
         relay_identity: Option<Identity>,
         sources: DownloadSources,
+        cache_addresses: CacheAddresses,
     ) -> Self {
         let state = Arc::new(SubscriberState {
             store,
@@ -125,10 +140,13 @@ impl Subscriber {
             connector: sources.connector,
             fallback_caches: sources.fallback_caches,
             preferred_caches: Mutex::new(sources.guards),
+            cache_addresses,
             excluded_caches: Mutex::new(sources.excluded_relays),
             hosting_delay_seconds: Mutex::default(),
             last_round_time: Mutex::default(),
+            failing_since: Mutex::default(),
             overdue_round: Notify::new(),
+            catch_up_request: Notify::new(),
             refresh_request: Notify::new(),
             is_paused: watch::Sender::new(false),
             paused_gauge: Gauge::default(),
@@ -167,6 +185,18 @@ impl Subscriber {
         is_current
     }
 
+    /// Returns whether the next download may change the view by more than a regular update does: after a
+    /// start, a suspend or an outage. [`Self::watch_view`] reports each round that can end this.
+    pub fn is_outdated(&self) -> bool {
+        !self.is_current() || self.state.has_missed_updates()
+    }
+
+    /// Repeats a failed round at once if the view [is outdated](Self::is_outdated), for a caller that has
+    /// found the network to work.
+    pub fn request_catch_up(&self) {
+        self.state.catch_up_request.notify_one();
+    }
+
     /// Brings the next download forward, for a caller that finds the view outdated.
     pub fn request_refresh(&self) {
         self.state.refresh_request.notify_one();
@@ -185,9 +215,9 @@ impl Subscriber {
         *self.state.preferred_caches.lock() = guards;
     }
 
-    /// While `is_hosting`, asks no authority until a random time in the hour after the lists expire.
-    /// An authority would otherwise see the address of a service just as an attack on its guards
-    /// takes it offline.
+    /// While `is_hosting`, asks no authority until a random time in the hour after the lists expire, or in
+    /// the second hour without any download. An authority would otherwise see the address of a service
+    /// just as an attack on its guards takes it offline.
     pub fn set_hosting(&self, is_hosting: bool) {
         let mut delay = self.state.hosting_delay_seconds.lock();
         *delay = is_hosting.then(|| delay.unwrap_or_else(|| rand::random_range(0..HOUR_SECONDS)));
@@ -229,6 +259,19 @@ impl SubscriberState {
             .is_some_and(|time| get_unix_time().abs_diff(time) <= max_age)
     }
 
+    fn has_missed_updates(&self) -> bool {
+        self.failing_since.lock().is_some() && !self.store.has_fresh_majority()
+    }
+
+    async fn wait_for_catch_up_request(&self) {
+        loop {
+            self.catch_up_request.notified().await;
+            if self.has_missed_updates() {
+                return;
+            }
+        }
+    }
+
     /// Returns the view of the stored lists, even if they have expired.
     fn create_stored_view(&self) -> NetworkView {
         let (lists, settings) = (self.store.get_lists(), self.store.get_settings());
@@ -237,8 +280,11 @@ impl SubscriberState {
 
     fn may_ask_authorities(&self) -> bool {
         let delay_seconds = *self.hosting_delay_seconds.lock();
+        let failing_since = *self.failing_since.lock();
         delay_seconds.is_none_or(|delay| {
             get_unix_time() >= self.store.get_signed_time() + LIST_LIFETIME_SECONDS + delay
+                || failing_since
+                    .is_some_and(|time| time.elapsed().as_secs() >= HOUR_SECONDS + delay)
         })
     }
 
@@ -265,7 +311,6 @@ impl SubscriberState {
 async fn follow_lists(state: Arc<SubscriberState>) {
     let timing = state.store.timing;
     let mut retry_delay = timing.min_retry_delay;
-    let mut was_failing = false;
     let mut rounds = Rounds::new(&state);
     let mut pause = state.is_paused.subscribe();
     loop {
@@ -275,17 +320,20 @@ async fn follow_lists(state: Arc<SubscriberState>) {
             result = rounds.run_round() => result,
             never = state.extend_currency() => match never {},
         };
+        let failing_since = *state.failing_since.lock();
+        let was_failing = failing_since.is_some();
         match (&result, was_failing) {
             (Err(error), false) if error.kind() == STARTING_KIND => tracing::info!("{error}"),
             (Err(error), false) => tracing::warn!("cannot download relay lists, retrying: {error}"),
             (Ok(()), true) => tracing::info!("a directory server has answered"),
             _ => {}
         }
-        was_failing = result.is_err();
+        *state.failing_since.lock() =
+            (result.is_err()).then(|| failing_since.unwrap_or_else(Instant::now));
         state.store.record_download_result(result.as_ref().err());
         let was_current = state.is_current();
         *state.last_round_time.lock() = Some(get_unix_time());
-        if !was_current {
+        if !was_current || was_failing {
             state.store.notify_view_watchers();
         }
         state.store.run_maintenance().await;
@@ -322,6 +370,7 @@ async fn follow_lists(state: Arc<SubscriberState>) {
         tokio::select! {
             _ = timeout(delay, refresh) => {}
             () = state.overdue_round.notified() => {}
+            () = state.wait_for_catch_up_request() => {}
         }
     }
 }

@@ -222,13 +222,10 @@ impl NetworkView {
         Some(&self.entries[index].record)
     }
 
-    /// Extends `identities` to `count` different guards, drawn by weight, and returns the addresses
-    /// of them all. Only guards serve as caches for clients, since they see client addresses anyway.
-    pub(crate) fn choose_caches(
-        &self,
-        mut identities: Vec<Identity>,
-        count: usize,
-    ) -> Vec<ServerAddress> {
+    /// Returns the addresses of `count` different guards, drawn by weight.
+    /// Only guards serve as caches for clients, since they see client addresses anyway.
+    pub(crate) fn choose_caches(&self, count: usize) -> Vec<ServerAddress> {
+        let mut identities = Vec::new();
         while identities.len() < count
             && let Some(relay) =
                 self.choose_relay(Role::Guard, |relay| !identities.contains(&relay.identity))

@@ -29,7 +29,7 @@ impl SubscriberState {
     /// are drawn only if the client `lacks_cache`, not while its guards are merely down.
     pub(super) fn draw_substitute_caches(&self, lacks_cache: bool) -> Vec<ServerAddress> {
         let access = self.get_access();
-        if access.reachable_ports.is_empty() || !self.may_ask_authorities() {
+        if access.reachable_ports.is_empty() {
             return Vec::new();
         }
         let mut caches = Vec::new();
@@ -47,9 +47,9 @@ impl SubscriberState {
         caches
     }
 
-    /// Explains a round without any server, unless a hidden service avoids the servers on purpose.
+    /// Explains a round without any server.
     pub(super) fn check_first_server(&self) -> io::Result<()> {
-        if self.get_access().reachable_ports.is_empty() || !self.may_ask_authorities() {
+        if self.get_access().reachable_ports.is_empty() {
             return Ok(());
         }
         Err(io::Error::other(

@@ -277,12 +277,14 @@ impl<'a> Rounds<'a> {
             self.state.preferred_caches.lock().clone(),
         );
         let view = store.get_view();
+        let locate_guards =
+            |view| (self.state.cache_addresses).locate_guards(&preferred_caches, view);
         match (preferred_caches.is_empty(), view.get_relay_count()) {
             (true, 0) => self.referred_caches.clone(),
-            (true, _) => view.choose_caches(Vec::new(), CACHE_COUNT),
+            (true, _) => view.choose_caches(CACHE_COUNT),
             // Expired lists still have the guards' addresses.
-            (false, 0) => (self.state.create_stored_view()).choose_caches(preferred_caches, 0),
-            (false, _) => view.choose_caches(preferred_caches, 0),
+            (false, 0) => locate_guards(&self.state.create_stored_view()),
+            (false, _) => locate_guards(&view),
         }
     }
 
@@ -292,6 +294,10 @@ impl<'a> Rounds<'a> {
             return self.state.list_bridges();
         }
         let mut caches = self.remove_excluded(self.choose_caches());
+        // A host that knows no cache's address has no other way to newer lists.
+        if !caches.is_empty() && !self.state.may_ask_authorities() {
+            return caches;
+        }
         let substitutes = self.state.draw_substitute_caches(caches.is_empty());
         caches.extend(self.remove_excluded(substitutes));
         let list_addresses = |identity| {
@@ -302,9 +308,7 @@ impl<'a> Rounds<'a> {
         identities.retain(|identity| list_addresses(*identity).next().is_some());
         identities.shuffle(&mut rand::rng());
         let is_client = self.state.relay_identity.is_none();
-        if !self.state.may_ask_authorities() {
-            identities.clear();
-        } else if is_client {
+        if is_client {
             identities.truncate(CLIENT_AUTHORITY_COUNT);
         }
         let authorities = identities.into_iter().flat_map(list_addresses);

@@ -15,11 +15,11 @@ use tokio::{task::JoinSet, time::sleep};
 
 use super::{
     faults::serve_fixed_lists,
-    fixture::{Network, wait_for_relay_count, wait_until},
+    fixture::{Host, Network, wait_for_relay_count, wait_until},
     synthetic::{create_store, deliver_lists},
 };
 use crate::{
-    Subscriber,
+    DownloadSources, Subscriber,
     list::SignedList,
     message::{Request, Response, encode_message, read_request, write_bytes},
     time::{DAY_SECONDS, HOUR_SECONDS, UnixTime, get_unix_time},
@@ -236,4 +236,88 @@ async fn client_without_guards_downloads_from_no_excluded_relay() {
     client.exclude_caches(vec![network.relay_hosts[0].key.get_identity()]);
     wait_until("the first round has ended", || client.is_current()).await;
     cache.accept().unwrap_err();
+}
+
+/// Returns lists that lack the first relay host.
+fn sign_lists_without_guard(network: &mut Network, signed_at: UnixTime) -> Vec<SignedList> {
+    let guard = network.relay_hosts.remove(0);
+    let lists = network.sign_lists(0, signed_at);
+    network.relay_hosts.insert(0, guard);
+    lists
+}
+
+#[tokio::test]
+async fn host_asks_its_unlisted_guard_at_its_last_address_also_after_a_restart() {
+    for has_restart in [false, true] {
+        let (mut network, now) = (Network::new(1, 4), get_unix_time());
+        let lists_without_guard = sign_lists_without_guard(&mut network, now + 61);
+        let (guard, client_host) = (&network.relay_hosts[0], Host::new());
+        let start_host = || {
+            let sources = DownloadSources {
+                guards: vec![guard.key.get_identity()],
+                ..Default::default()
+            };
+            let directory = Some(client_host.data_directory.clone());
+            let client =
+                Subscriber::start_with_sources(network.settings.clone(), directory, sources);
+            client.inspect(|client| client.set_hosting(true)).unwrap()
+        };
+        let authority_host = &network.authority_hosts[0];
+        let mut authority =
+            serve_fixed_lists(authority_host, network.sign_lists(0, now + 60), now).await;
+        let mut client = start_host();
+        wait_for_relay_count(&client, 4).await;
+        authority.shutdown().await;
+
+        let mut cache = serve_fixed_lists(guard, lists_without_guard, now).await;
+        wait_for_relay_count(&client, 3).await;
+        cache.shutdown().await;
+        if has_restart {
+            drop(client);
+            let directory = &client_host.data_directory;
+            wait_until("the host has stopped", || Arc::strong_count(directory) == 1).await;
+            client = start_host();
+            assert_eq!(client.get_view().get_relay_count(), 3);
+        }
+        let _cache = serve_fixed_lists(guard, network.sign_lists(1, now + 62), now).await;
+        wait_for_relay_count(&client, 5).await;
+    }
+}
+
+#[tokio::test]
+async fn host_that_knows_no_address_of_its_guard_asks_the_authorities() {
+    let (mut network, now) = (Network::new(1, 4), get_unix_time());
+    let saved_lists = sign_lists_without_guard(&mut network, now - 100);
+    let _authority =
+        serve_fixed_lists(&network.authority_hosts[0], network.sign_lists(0, now), now).await;
+    let client = start_client(&network, &saved_lists);
+    client.set_hosting(true);
+    wait_for_relay_count(&client, 4).await;
+}
+
+#[tokio::test]
+async fn host_whose_guard_has_been_down_for_two_hours_asks_the_authorities() {
+    let (network, now) = (Network::new(1, 3), get_unix_time());
+    let _authority =
+        serve_fixed_lists(&network.authority_hosts[0], network.sign_lists(1, now), now).await;
+    let client = start_client(&network, &network.sign_lists(0, now - 100));
+    client.set_hosting(true);
+    wait_until("the first round has ended", || client.is_current()).await;
+    assert_eq!(client.get_view().get_relay_count(), 3);
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_hours(2)).await;
+    tokio::time::resume();
+    wait_for_relay_count(&client, 4).await;
+}
+
+#[tokio::test]
+async fn failed_round_leaves_old_lists_outdated_and_a_guard_without_newer_ones_does_not() {
+    let (network, now) = (Network::new(1, 3), get_unix_time());
+    let lists = network.sign_lists(0, now - 100);
+    let client = start_client(&network, &lists);
+    wait_until("the first round has ended", || client.is_current()).await;
+    assert!(client.is_outdated());
+    let _guard = serve_fixed_lists(&network.relay_hosts[0], lists, now).await;
+    client.request_catch_up();
+    wait_until("the guard has answered", || !client.is_outdated()).await;
 }
