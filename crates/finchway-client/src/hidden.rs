@@ -13,6 +13,7 @@ mod client_routes;
 mod descriptor_stream;
 mod idle_sessions;
 mod recent_relays;
+mod route_rules;
 mod service;
 mod session;
 
@@ -25,12 +26,12 @@ use std::{
 use finchway_directory::{NetworkView, RelayRecord, hidden::ServiceName};
 use finchway_protocol::{
     handshake::{OnionKey, OnionPublicKey},
-    identity::Identity,
     message::Target,
 };
 use finchway_storage::{DataDirectory, StorageError};
 use finchway_transport::Stream;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 pub use self::service::{
     RESERVE_GUARD_DELAY, Service, ServiceError, ServiceOptions, ServiceStatus,
@@ -47,7 +48,7 @@ use crate::{
     backoff::add_jitter,
     driver::{Driver, MessageSender, StreamTask},
     error::StreamError,
-    options::NameAccess,
+    options::{IsolationToken, NameAccess},
     pool::IsolationKey,
     services::ClientServices,
     settings::PathSettings,
@@ -71,10 +72,10 @@ pub struct HiddenNode {
     shared: ClientServices,
     driver: Arc<Driver>,
     tasks: TaskGroup,
-    settings: Mutex<PathSettings>,
+    settings: watch::Sender<PathSettings>,
     choices: ChoiceStore,
     spares: Spares,
-    paths: Mutex<HashMap<IsolationKey, Weak<ClientPath>>>,
+    paths: Mutex<HashMap<IsolationToken, Weak<ClientPath>>>,
     sessions: Mutex<HashMap<SessionKey, MessageSender>>,
     idle_sessions: IdleSessions,
     /// A program can publish any number of services, which then share their new gateways.
@@ -95,7 +96,7 @@ impl HiddenNode {
             shared,
             driver,
             tasks,
-            settings: Mutex::new(settings),
+            settings: watch::Sender::new(settings),
             choices: ChoiceStore::load(data_directory)?,
             spares: Spares::default(),
             paths: Mutex::default(),
@@ -137,9 +138,8 @@ impl HiddenNode {
         );
     }
 
-    /// Applies to the circuits that are built from now on.
     pub fn reload(&self, settings: PathSettings) {
-        *self.settings.lock() = settings;
+        self.settings.send_replace(settings);
         self.spares.clear();
     }
 
@@ -158,30 +158,12 @@ impl HiddenNode {
     /// Returns the preferred guards, whether or not they are listed, and the others in their order.
     fn list_guards(&self) -> (Vec<GuardStatus>, Vec<GuardStatus>) {
         let mut guards = self.driver.inspect_pool(|pool| pool.list_guards());
-        let count = match self.settings.lock().guards.len() {
+        let count = match self.settings.borrow().guards.len() {
             0 => GUARD_COUNT,
             count => count.min(GUARD_COUNT),
         };
         let reserves = guards.split_off(count.min(guards.len()));
         (guards, reserves)
-    }
-
-    fn is_excluded(&self, relay: &Identity) -> bool {
-        self.settings.lock().excluded_relays.contains(relay)
-    }
-
-    /// A vanguard is a middle, so `middles` restricts it.
-    fn allows_vanguard(&self, relay: &RelayRecord) -> bool {
-        let is_named = {
-            let middles = &self.settings.lock().middles;
-            middles.is_empty() || middles.contains(&relay.identity)
-        };
-        is_named && !self.is_excluded(&relay.identity)
-    }
-
-    /// Every relay that can be a store can also extend a circuit to one.
-    fn allows_third_hop(&self, relay: &RelayRecord) -> bool {
-        relay.roles.middle && relay.is_store() && !self.is_excluded(&relay.identity)
     }
 }
 

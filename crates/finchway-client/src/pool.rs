@@ -7,6 +7,7 @@ mod build_budget;
 mod build_queue;
 mod build_set;
 mod builds;
+mod catch_up;
 mod circuit_set;
 mod circuits;
 mod diagnostics;

@@ -62,6 +62,7 @@ pub struct Driver {
     stream_count: AtomicU64,
     stream_records: StreamRecords,
     is_hosting: watch::Sender<bool>,
+    active_guards: watch::Sender<Vec<Identity>>,
     /// Each stream holds a weak reference, also one that a hidden session routes.
     stream_references: Arc<()>,
 }
@@ -76,6 +77,7 @@ struct Executor {
     is_ready: bool,
     is_urgent: watch::Sender<bool>,
     is_hosting: watch::Receiver<bool>,
+    active_guards: watch::Sender<Vec<Identity>>,
     stream_references: Arc<()>,
     links: HashMap<Identity, (LinkReceiver, Task)>,
     /// Answered once the pool's effects have been executed.
@@ -108,10 +110,12 @@ impl Driver {
         ));
         let events = broadcast::Sender::new(MAX_PENDING_EVENTS);
         let is_hosting = watch::Sender::new(false);
+        let active_guards = watch::Sender::default();
         let stream_references = Arc::new(());
         services.record_dormancy(false);
         let executor = Executor {
             is_hosting: is_hosting.subscribe(),
+            active_guards: active_guards.clone(),
             stream_references: stream_references.clone(),
             services,
             identity_key: Arc::new(identity_key),
@@ -136,6 +140,7 @@ impl Driver {
             stream_count: AtomicU64::new(0),
             stream_records: StreamRecords::default(),
             is_hosting,
+            active_guards,
             stream_references,
         }
     }
@@ -193,6 +198,11 @@ impl Driver {
         receiver.await.ok()?.wait_for_link().await
     }
 
+    /// The preferred guards and their substitutes.
+    pub fn get_active_guards(&self) -> &watch::Sender<Vec<Identity>> {
+        &self.active_guards
+    }
+
     /// While the client publishes a hidden service, an outage of its guards makes it contact nobody
     /// else for an hour. Those contacts would coincide with the service's outage.
     pub fn set_hosting(&self, is_hosting: bool) {
@@ -221,10 +231,11 @@ async fn follow_directory(subscriber: Subscriber, sender: MessageSender) {
     let mut views = subscriber.watch_view();
     loop {
         let view = views.borrow_and_update().clone();
-        let is_current = subscriber.is_current();
-        // Otherwise `is_current` may refer to a later view.
+        let (is_current, is_outdated) = (subscriber.is_current(), subscriber.is_outdated());
+        // Otherwise both may refer to a later view.
         if !views.has_changed().unwrap_or_default() {
             sender.send_event(Event::View { view, is_current });
+            sender.send_event(Event::ListsOutdated(is_outdated));
         }
         views
             .changed()
@@ -257,6 +268,10 @@ impl Executor {
                 batch.insert(0, Message::Event(Event::Suspend));
             }
             let (pool, now) = (&mut *pool.lock(), Instant::now() + suspended_duration);
+            // No view reports that the lists have aged during a suspend, a dormancy or an outage.
+            if !batch.is_empty() && self.services.subscriber.is_outdated() {
+                pool.handle_event(Event::ListsOutdated(true), now);
+            }
             for message in batch.drain(..) {
                 self.handle_message(pool, message, now);
             }
@@ -327,10 +342,15 @@ impl Executor {
                     save_guards(directory, &sample);
                 }
             }
-            // The clients without a data directory share the subscriber of one that has it.
-            Effect::SetCaches(_) if self.data_directory.is_none() => {}
-            Effect::SetCaches(guards) => self.services.subscriber.prefer_caches(guards),
+            Effect::SetCaches(guards) => {
+                self.active_guards.send_replace(guards.clone());
+                // The clients without a data directory share the subscriber of one that has it.
+                if self.data_directory.is_some() {
+                    self.services.subscriber.prefer_caches(guards);
+                }
+            }
             Effect::RefreshDirectory => self.services.subscriber.request_refresh(),
+            Effect::CatchUpDirectory => self.services.subscriber.request_catch_up(),
             Effect::SetDormant(is_dormant) => self.services.record_dormancy(is_dormant),
             Effect::Build(order) => self.start_build(order),
             Effect::CloseCircuit(id) => self.get_circuit(id).close(),

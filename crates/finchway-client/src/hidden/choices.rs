@@ -25,7 +25,7 @@ pub const ROUTE_COUNT: usize = 4;
 pub const GROUP_COUNT: usize = 2;
 
 /// With fewer listed relays in a layer, one more failure would stop the service, so no budget applies.
-const MIN_LISTED_COUNT: usize = 2;
+pub const MIN_LISTED_COUNT: usize = 2;
 
 /// How long a layer keeps a relay, and how many failed ones it may replace per period.
 pub struct LayerRules {

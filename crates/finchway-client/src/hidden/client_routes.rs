@@ -21,7 +21,8 @@ use super::{
     recent_relays::RecentRelays,
 };
 use crate::{
-    error::StreamError, pool::IsolationKey, random::create_rng, route::Relay, status::GuardState,
+    error::StreamError, options::IsolationToken, random::create_rng, route::Relay,
+    status::GuardState,
 };
 
 /// The guard and the vanguard. A service that runs a gateway sees the later hops of a route.
@@ -34,8 +35,8 @@ const SPARE_PERIOD: Duration = Duration::from_mins(5);
 /// The interval at which closed spares, and failed builds, are replaced.
 const SPARE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
-/// What the sessions with one isolation key share: their third hops. A service can cause any number of
-/// circuits, so there are at most eight in ten minutes.
+/// What the sessions with one isolation token share: their third hops. A service can cause any number of
+/// circuits, and its page can name any number of hosts, so there are at most eight in ten minutes.
 pub type ClientPath = RecentRelays<8, 10>;
 
 /// A relay at which a circuit has failed.
@@ -121,12 +122,12 @@ pub fn list_identities(relays: &[Relay]) -> Vec<Identity> {
 }
 
 impl HiddenNode {
-    pub(super) fn obtain_path(&self, key: IsolationKey) -> Arc<ClientPath> {
+    pub(super) fn obtain_path(&self, token: IsolationToken) -> Arc<ClientPath> {
         let mut paths = self.paths.lock();
         paths.retain(|_, path| path.strong_count() > 0);
-        let path = paths.get(&key).and_then(|path| path.upgrade());
+        let path = paths.get(&token).and_then(|path| path.upgrade());
         let path = path.unwrap_or_default();
-        paths.insert(key, Arc::downgrade(&path));
+        paths.insert(token, Arc::downgrade(&path));
         path
     }
 
@@ -155,6 +156,7 @@ impl HiddenNode {
         let spares = &mut self.spares.state.lock();
         let index = spares.circuits.iter().position(|(spare_relays, circuit)| {
             circuit.get_teardown().is_none()
+                && self.allows_route(&list_identities(spare_relays))
                 && is_third_hop(&spare_relays[2])
                 && compute_cost(spare_relays) <= compute_cost(&relays)
         });
@@ -288,7 +290,9 @@ impl HiddenNode {
                 {
                     return spares.circuits.clear();
                 }
-                (spares.circuits).retain(|(_, circuit)| circuit.get_teardown().is_none());
+                spares.circuits.retain(|(relays, circuit)| {
+                    circuit.get_teardown().is_none() && self.allows_route(&list_identities(relays))
+                });
                 let routes = spares
                     .circuits
                     .iter()

@@ -1,7 +1,7 @@
 //! Bounds the sessions without streams, of which a web page can cause any number.
 //!
 //! The oldest one ends. That gives its path no new third hops, because the sessions that have displaced it
-//! share the path if they have its isolation key. With other keys they have paths of their own anyway.
+//! share the path if they have its isolation token. With other tokens they have paths of their own anyway.
 
 use std::collections::VecDeque;
 

@@ -10,7 +10,7 @@ use std::{
     collections::BTreeMap,
     net::SocketAddr,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -19,9 +19,10 @@ use std::{
 use finchway_directory::hidden::{MAX_AUTHORIZED_CLIENTS, ServiceKey, ServiceName};
 use finchway_protocol::{
     handshake::{OnionKey, OnionPublicKey},
+    identity::Identity,
     service::GatewayEntry,
 };
-use finchway_transport::TokenScope;
+use finchway_transport::{Circuit, TokenScope};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -96,6 +97,8 @@ pub struct ServiceState {
     upload_routes: Mutex<Vec<Arc<UploadRoute>>>,
     publication: watch::Sender<Publication>,
     groups: [CircuitGroup; GROUP_COUNT],
+    /// The guard, the vanguard and the gateway of each circuit that has been joined to a client.
+    joined_routes: Mutex<Vec<(Vec<Identity>, Weak<Circuit>)>>,
     streams: StreamRegistry,
     stop: CancellationToken,
     /// Set before `stop` if the withdrawal resets streams.
@@ -137,6 +140,7 @@ impl HiddenNode {
             upload_routes: Default::default(),
             publication: Default::default(),
             groups: Default::default(),
+            joined_routes: Default::default(),
             streams: Default::default(),
             stop: CancellationToken::new(),
             has_resets_to_deliver: AtomicBool::new(false),

@@ -64,6 +64,8 @@ const MAX_FETCH_DELAY: Duration = Duration::from_secs(15);
 const MAX_CATCH_UP_FETCH_DELAY: Duration = Duration::from_secs(4);
 /// A request fails early once this many fetches have found nothing new. One store may be outdated.
 const MIN_FUTILE_FETCH_COUNT: u32 = 2;
+/// No event reports that the pool has stopped waiting for newer lists.
+const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_BATCH_SIZE: usize = 256;
 
 type LaneId = u64;
@@ -143,7 +145,7 @@ impl Session {
         let (update_sender, updates) = mpsc::unbounded_channel();
         let session = Self {
             node: node.clone(),
-            path: node.obtain_path(key.0.clone()),
+            path: node.obtain_path(key.0.token.clone()),
             name: key.1,
             client_key,
             updates: update_sender,
@@ -172,7 +174,7 @@ impl Session {
         mut updates: UnboundedReceiver<Update>,
     ) {
         let (mut batch, mut next_time) = (Vec::new(), Instant::now());
-        let mut eviction = None;
+        let (mut eviction, mut rules) = (None, self.node.watch_rules());
         loop {
             let mut is_evicted = false;
             tokio::select! {
@@ -182,6 +184,7 @@ impl Session {
                     batch.drain(..).for_each(|message| self.handle_message(message));
                 }
                 Some(_) = OptionFuture::from(eviction.as_mut()) => (is_evicted, eviction) = (true, None),
+                () = rules.wait_for_change() => {}
                 () = sleep_until(next_time) => {}
             }
             let now = Instant::now();
@@ -189,9 +192,17 @@ impl Session {
                 now,
                 next_time: now + IDLE_TIMEOUT,
             };
+            // This precedes the check of the routes, so that it never permits a route of older lists.
+            let awaits_lists = self.node.awaits_lists();
+            if awaits_lists && !self.streams.is_empty() {
+                clock.has_reached(now + CATCH_UP_CHECK_INTERVAL);
+            }
+            for lane in self.lanes.values_mut() {
+                lane.release_circuits(|route| !self.node.allows_route(route), now);
+            }
             self.update_streams(&mut clock);
             self.update_lanes(&mut clock);
-            self.attach_streams();
+            self.attach_streams(awaits_lists);
             self.update_fetch(&mut clock);
             if !self.streams.is_empty() {
                 eviction = None;
@@ -538,8 +549,9 @@ impl Session {
     }
 
     /// A stream stays on its circuit until its lane has one. Without either, it borrows another lane's.
-    fn attach_streams(&mut self) {
-        for stream in self.streams.values_mut() {
+    fn attach_streams(&mut self, awaits_lists: bool) {
+        let streams = self.streams.values_mut();
+        for stream in streams.filter(|stream| !awaits_lists || stream.instance.is_some()) {
             let Some(lane) = stream.lane_id.map(|lane_id| &self.lanes[&lane_id]) else {
                 continue;
             };

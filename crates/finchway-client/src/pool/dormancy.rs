@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::{event::Effect, state::State};
+use super::{catch_up, event::Effect, state::State};
 
 /// Longer than most pauses between pages. The first stream after it waits for a guard and a build.
 const DORMANCY_DELAY: Duration = Duration::from_mins(5);
@@ -20,6 +20,7 @@ pub enum Activity {
 pub fn record_use(state: &mut State) {
     if state.is_dormant() {
         state.effects.push_back(Effect::SetDormant(false));
+        catch_up::restart_wait(state);
     }
     let last_used_at = state.now;
     state.activity = Activity::Awake { last_used_at };

@@ -8,10 +8,12 @@ use std::{
 use finchway_protocol::{hop::HopRole, identity::Identity};
 
 use super::{
-    builds, circuits, dormancy,
+    builds,
+    catch_up::{self, CatchUp},
+    circuits, dormancy,
     event::{CircuitEvent, Effect, Event},
     links::GuardLinks,
-    paths, route_comparison,
+    paths, placement, route_comparison,
     state::{State, Timer},
     streams,
 };
@@ -79,6 +81,7 @@ impl Pool {
                 state.policy.set_view(view, is_current);
                 self.handle_relay_change();
             }
+            Event::ListsOutdated(is_outdated) => catch_up::set_outdated(state, is_outdated),
             Event::Reload(settings) => {
                 // The readiness must reflect the new settings.
                 dormancy::record_use(state);
@@ -92,6 +95,7 @@ impl Pool {
             Event::Suspend => {
                 state.suspend_end_time = Some(now);
                 state.effects.push_back(Effect::RefreshDirectory);
+                catch_up::restart_wait(state);
             }
             Event::Guard(guard, event) => self.links.handle_event(state, guard, event),
             Event::NetworkReachable => {
@@ -130,6 +134,7 @@ impl Pool {
             match timer {
                 Timer::Maintenance => self.run_maintenance(now),
                 Timer::Comparison => route_comparison::start_next_comparison(&mut self.state),
+                Timer::CatchUp => catch_up::handle_timeout(&mut self.state),
                 Timer::Stream(id) => streams::update_stream(&mut self.state, id),
                 Timer::Move(id) => circuits::update_group(&mut self.state, id, None),
                 Timer::Return(id) => builds::return_to_home_route(&mut self.state, id),
@@ -177,6 +182,11 @@ impl Pool {
     /// Returns whether a stream waits for a guard, so that those that are down should be probed often.
     pub fn is_waiting_for_guard(&self) -> bool {
         !self.state.streams.is_empty() && self.state.policy.get_online_since().is_none()
+    }
+
+    /// Returns whether new streams use outdated lists, because no newer ones have arrived in time.
+    pub fn has_catch_up_timed_out(&self) -> bool {
+        self.state.catch_up == CatchUp::TimedOut
     }
 
     /// Keeps the client awake for a use other than the pool's streams.
@@ -252,6 +262,7 @@ impl Pool {
                 .any(|circuit| !state.policy.allows_route(&circuit.route))
             {
                 state.retire_group(id);
+                placement::remove_unpinned_streams(state, id);
                 let circuits = state
                     .groups
                     .get(id)

@@ -38,6 +38,8 @@ pub enum Event {
         view: Arc<NetworkView>,
         is_current: bool,
     },
+    /// While this is true, a download is pending that new streams wait for.
+    ListsOutdated(bool),
     /// New streams get new paths. Open streams keep their circuits.
     Reload(PathSettings),
     /// An endpoint has a new address. Its streams keep their circuits, and later ones go to `current`.
@@ -118,6 +120,8 @@ pub enum Effect {
     SaveGuards(GuardSample),
     SetCaches(Vec<Identity>),
     RefreshDirectory,
+    /// New streams wait for a download, so a failed one is repeated at once.
+    CatchUpDirectory,
     /// A dormant client downloads the directory rarely.
     SetDormant(bool),
     Build(BuildOrder),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use finchway_protocol::{hop::HopRole, identity::Identity, reason::ExtendFailure};
 
 use super::{
-    circuits,
+    catch_up, circuits,
     event::{Effect, GuardEvent},
     group::Group,
     state::State,
@@ -110,6 +110,7 @@ impl GuardLinks {
         }
         let is_online = state.policy.get_online_since().is_some();
         if !std::mem::replace(&mut self.is_online, is_online) && is_online {
+            catch_up::restart_wait(state);
             // The resume timeouts start now.
             for id in state.streams.list_ids(|_| true) {
                 streams::update_stream(state, id);

@@ -4,6 +4,7 @@ use std::{collections::VecDeque, time::Instant};
 
 use super::{
     build_queue::BuildQueue,
+    catch_up::CatchUp,
     diagnostics::Diagnostics,
     dormancy::Activity,
     event::{CircuitId, Effect, StreamId},
@@ -28,6 +29,7 @@ pub struct State {
     /// When the machine last returned from a suspend.
     pub suspend_end_time: Option<Instant>,
     pub activity: Activity,
+    pub catch_up: CatchUp,
     pub policy: Policy,
     pub streams: StreamTable,
     pub paths: PathTable,
@@ -46,6 +48,7 @@ pub struct State {
 pub enum Timer {
     Maintenance,
     Comparison,
+    CatchUp,
     Stream(StreamId),
     Build(GroupId),
     Move(GroupId),
@@ -58,6 +61,7 @@ impl State {
             now,
             suspend_end_time: None,
             activity: Activity::Awake { last_used_at: now },
+            catch_up: CatchUp::Complete,
             policy,
             streams: StreamTable::default(),
             paths: PathTable::new(now),

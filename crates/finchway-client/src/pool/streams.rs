@@ -5,6 +5,7 @@ use finchway_transport::StreamEvent;
 
 use super::{
     build_queue::Priority,
+    catch_up::CatchUp,
     circuits,
     event::{Effect, IsolationKey, StreamId},
     fallback,
@@ -103,6 +104,9 @@ fn fail_stream(state: &mut State, id: StreamId, error: StreamError) {
 
 fn attach_stream(state: &mut State, id: StreamId) {
     let stream = &state.streams[id];
+    if state.catch_up == CatchUp::Pending && !stream.is_pinned() {
+        return;
+    }
     let group = stream.group_id.map(|group_id| &state.groups[group_id]);
     let circuit_id = group.and_then(|group| match group.circuits.get_primary() {
         Some(primary) => Some(primary.id),

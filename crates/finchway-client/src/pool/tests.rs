@@ -1,6 +1,7 @@
 //! Runs the pool and its policy against a model of the network, in virtual time.
 
 mod absence;
+mod catch_up;
 mod dormancy;
 mod errors;
 mod failover;

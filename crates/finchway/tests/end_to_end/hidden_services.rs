@@ -3,6 +3,7 @@
 mod anonymity;
 mod limits;
 mod lost_disks;
+mod routes;
 
 use std::{
     io::{Read, Write},

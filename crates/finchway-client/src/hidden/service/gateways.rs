@@ -24,8 +24,8 @@ use crate::{
         builder::ShortRoute,
         can_link,
         choices::{
-            Candidates, GATEWAY_RULES, GROUP_COUNT, Layer, ROUTE_COUNT, SERVICE_VANGUARD_RULES,
-            ServiceLayers, UPLOAD_HOP_RULES,
+            Candidates, GATEWAY_RULES, GROUP_COUNT, Layer, MIN_LISTED_COUNT, ROUTE_COUNT,
+            SERVICE_VANGUARD_RULES, ServiceLayers, UPLOAD_HOP_RULES,
         },
         client_routes::list_identities,
     },
@@ -85,7 +85,7 @@ impl GatewayKeeper {
 
     pub async fn keep_gateways(mut self) {
         let mut authorized_clients = self.state.authorized_clients.subscribe();
-        let mut views = self.node.shared.subscriber.watch_view();
+        let mut rules = self.node.watch_rules();
         loop {
             self.update_authorization();
             // The lists of the previous run may lack relays that have never left.
@@ -96,13 +96,36 @@ impl GatewayKeeper {
             });
             let result = view.and_then(|view| self.update_routes(&view));
             self.report_state(result.err());
+            self.close_withdrawn_circuits();
             tokio::select! {
                 () = sleep(UPDATE_INTERVAL) => {}
                 () = self.health_changed.notified() => {}
                 _ = authorized_clients.changed() => {}
-                _ = views.changed() => {}
+                () = rules.wait_for_change() => {}
             }
         }
+    }
+
+    /// A relay that is merely unlisted or no longer preferred carries its sessions until they can move.
+    fn close_withdrawn_circuits(&self) {
+        let has_other_route = self
+            .slots
+            .iter()
+            .flatten()
+            .any(|slot| (slot.listeners.as_ref()).is_some_and(ListenerSet::is_working));
+        self.state.joined_routes.lock().retain(|(route, circuit)| {
+            let Some(circuit) = circuit.upgrade() else {
+                return false;
+            };
+            let is_withdrawn = match has_other_route {
+                true => !self.node.allows_route(route),
+                false => self.node.has_banned_relay(route),
+            };
+            if is_withdrawn {
+                circuit.close();
+            }
+            !is_withdrawn
+        });
     }
 
     /// A client that has lost its access could otherwise still use up the listening circuits.
@@ -127,9 +150,9 @@ impl GatewayKeeper {
         });
         let node = self.node.clone();
         let routes = node.choices.update_choices(|choices| {
-            let routes: [_; ROUTE_COUNT] = std::array::from_fn(|index| {
+            let vanguards = std::array::from_fn(|index| {
                 let guard = guards[index / ROUTES_PER_GROUP]?;
-                self.select_route(
+                self.select_vanguard(
                     index,
                     view,
                     guard,
@@ -137,6 +160,7 @@ impl GatewayKeeper {
                     &mut choices.service_vanguards,
                 )
             });
+            let routes = self.select_routes(view, guards, &vanguards);
             self.update_upload_routes(view, &routes);
             choices.remove_expired_services(view.get_time());
             if let Some(name) = &self.state.local_name {
@@ -171,7 +195,9 @@ impl GatewayKeeper {
             // One guard carries both groups while the other is down. Otherwise the loss of a guard would
             // leave two routes until its replacement, and two more failures would stop the service.
             guards.retain(|guard| {
-                guard.state != GuardState::Down && view.get_relay(&guard.identity).is_some()
+                guard.state != GuardState::Down
+                    && view.get_relay(&guard.identity).is_some()
+                    && !self.node.is_excluded(&guard.identity)
             });
         } else if self
             .guards_down_since
@@ -189,26 +215,71 @@ impl GatewayKeeper {
         }
     }
 
-    fn select_route(
-        &mut self,
+    fn has_failed_at(&self, index: usize, position: usize) -> bool {
+        let health = self.slots[index].as_ref().and_then(Slot::get_health);
+        health.is_some_and(|health| health.has_failed_at(position, REPLACEMENT_DELAY))
+    }
+
+    fn select_vanguard(
+        &self,
         index: usize,
         view: &NetworkView,
         guard: &Relay,
         guards: &[Identity],
         vanguards: &mut Layer,
-    ) -> Option<ShortRoute> {
+    ) -> Option<Relay> {
         let node = &self.node;
-        let health = self.slots[index].as_ref().and_then(Slot::get_health);
-        let is_failing = |position| {
-            health.is_some_and(|health| health.has_failed_at(position, REPLACEMENT_DELAY))
-        };
         let candidates = Candidates {
             is_allowed: &|relay| node.allows_vanguard(relay) && can_link(guard, relay),
             avoided: guards,
-            is_failing: is_failing(1),
+            is_failing: self.has_failed_at(index, 1),
         };
-        let vanguard =
-            vanguards.update_member(index, view, &SERVICE_VANGUARD_RULES, &candidates)?;
+        vanguards.update_member(index, view, &SERVICE_VANGUARD_RULES, &candidates)
+    }
+
+    /// Pairs the layers by index. Each keeps only two members listed, at any indexes, so a gateway
+    /// without a vanguard takes another one's while the service has fewer than two routes.
+    fn select_routes(
+        &mut self,
+        view: &NetworkView,
+        guards: [Option<&Relay>; GROUP_COUNT],
+        vanguards: &[Option<Relay>; ROUTE_COUNT],
+    ) -> [Option<ShortRoute>; ROUTE_COUNT] {
+        let mut routes = std::array::from_fn(|index| {
+            let guard = guards[index / ROUTES_PER_GROUP]?;
+            self.select_route(index, view, guard, vanguards[index].as_ref()?)
+        });
+        for index in (0..ROUTE_COUNT).filter(|index| vanguards[*index].is_none()) {
+            let group = index / ROUTES_PER_GROUP;
+            let route_count = routes.iter().flatten().count();
+            let Some(guard) = guards[group].filter(|_| route_count < MIN_LISTED_COUNT) else {
+                continue;
+            };
+            // A vanguard of the other group learns a second guard.
+            let others = (vanguards.iter().enumerate())
+                .filter_map(|(other, vanguard)| Some((other, vanguard.as_ref()?)))
+                .filter(|(_, vanguard)| can_link(guard, vanguard));
+            let vanguard = others.min_by_key(|(other, vanguard)| {
+                let is_used = routes
+                    .iter()
+                    .flatten()
+                    .any(|route: &ShortRoute| route[1] == **vanguard);
+                (is_used, other / ROUTES_PER_GROUP != group)
+            });
+            routes[index] =
+                vanguard.and_then(|(_, vanguard)| self.select_route(index, view, guard, vanguard));
+        }
+        routes
+    }
+
+    fn select_route(
+        &mut self,
+        index: usize,
+        view: &NetworkView,
+        guard: &Relay,
+        vanguard: &Relay,
+    ) -> Option<ShortRoute> {
+        let node = &self.node;
         let gateways = self.layers.gateways.list_identities();
         let candidates = Candidates {
             is_allowed: &|relay| {
@@ -216,10 +287,10 @@ impl GatewayKeeper {
                     && (gateways.contains(&relay.identity)
                         || node.new_gateways.permits_relay(relay.identity))
                     && !node.is_excluded(&relay.identity)
-                    && can_link(&vanguard, relay)
+                    && can_link(vanguard, relay)
             },
             avoided: &[],
-            is_failing: is_failing(2),
+            is_failing: self.has_failed_at(index, 2),
         };
         let gateway =
             self.layers
@@ -228,7 +299,7 @@ impl GatewayKeeper {
         if !gateways.contains(&gateway.identity) {
             node.new_gateways.record_relay(gateway.identity);
         }
-        Some([guard.clone(), vanguard, gateway])
+        Some([guard.clone(), vanguard.clone(), gateway])
     }
 
     /// Each group's upload hop is reached through either of the group's vanguards.

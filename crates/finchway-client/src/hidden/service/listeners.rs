@@ -29,6 +29,7 @@ use super::{ServiceState, joined_circuit::JoinedCircuit};
 use crate::hidden::{
     HiddenNode,
     builder::{HopFailure, ShortRoute},
+    client_routes::list_identities,
     compute_build_delay,
 };
 
@@ -251,6 +252,8 @@ impl Listeners {
             circuit.become_far_end(keys, self.state.token_scope);
             let circuit = Arc::new(circuit);
             group.add_joined(&circuit);
+            let route = list_identities(&*self.route.lock());
+            (self.state.joined_routes.lock()).push((route, Arc::downgrade(&circuit)));
             let joined = JoinedCircuit {
                 node: self.node.clone(),
                 state: self.state.clone(),

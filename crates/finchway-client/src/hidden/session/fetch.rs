@@ -92,6 +92,7 @@ impl HiddenNode {
         client_key: Option<&OnionKey>,
         attempt_index: usize,
     ) -> Result<FetchedDescriptor, StreamError> {
+        let was_outdated = self.shared.subscriber.is_outdated();
         let view = self.get_view()?;
         let day = view.get_day();
         let key = &name.blind(day);
@@ -135,7 +136,16 @@ impl HiddenNode {
                 break;
             }
         }
-        tally.into_result(store_count)
+        let result = tally.into_result(store_count);
+        // Older lists can lead to other stores, and to the key of another day.
+        match result {
+            _ if !was_outdated && self.get_view()?.get_day() == day => result,
+            Ok(descriptor) => Ok(FetchedDescriptor {
+                is_provisional: true,
+                ..descriptor
+            }),
+            Err(_) => Err(StreamError::NoDirectory),
+        }
     }
 }
 

@@ -222,6 +222,15 @@ impl Lane {
         }
     }
 
+    /// Gives no further stream to the circuits whose route `is_withdrawn`. Each one carries its present
+    /// streams until the lane has another.
+    pub fn release_circuits(&mut self, is_withdrawn: impl Fn(&[Identity]) -> bool, now: Instant) {
+        let circuits = (self.circuits.iter()).filter(|circuit| is_withdrawn(&circuit.route));
+        for id in Vec::from_iter(circuits.map(|circuit| circuit.id)) {
+            self.remove_circuit(id, now);
+        }
+    }
+
     pub fn reset_backoff(&mut self, now: Instant) {
         (self.failure_count, self.retry_time) = (0, now);
     }

@@ -330,7 +330,7 @@ impl Simulation {
                     self.outage_deadline = outage.map(|outage| self.now + outage.delay)
                 }
                 Effect::SaveGuards(sample) => self.saved_sample = sample,
-                Effect::SetCaches(_) | Effect::RefreshDirectory => {}
+                Effect::SetCaches(_) | Effect::RefreshDirectory | Effect::CatchUpDirectory => {}
                 Effect::SetDormant(is_dormant) => self.is_dormant = is_dormant,
                 Effect::Build(order) => {
                     assert!(

@@ -1,0 +1,138 @@
+//! The circuits of hidden services follow the settings and the lists.
+
+use std::collections::HashSet;
+
+use finchway_client::Isolation;
+use finchway_protocol::identity::Identity;
+use serde_json::json;
+
+use super::*;
+
+/// Returns the route of each open stream, oldest first.
+fn list_routes(visitor: &Node) -> Vec<Vec<Identity>> {
+    let streams = visitor.client.list_streams().into_iter();
+    let routes = streams.map(|stream| stream.path.iter().map(|hop| hop.identity).collect());
+    routes.collect()
+}
+
+fn reload_node(testnet: &Testnet, node: &Node, edit: impl FnOnce(&mut ClientSettings)) {
+    let mut settings = create_client_settings(testnet);
+    edit(&mut settings);
+    node.run(async { node.client.reload(&settings) }).unwrap();
+}
+
+#[test]
+fn streams_to_a_service_leave_a_relay_that_is_excluded_or_denied() {
+    let testnet = Testnet::start(&["--relays=18"]);
+    let [host, visitor] = ["host", "visitor"].map(|name| Node::start(&testnet, name));
+    let service = host.publish(&ServiceKey::generate(), start_echo_server(), None);
+    let mut stream = visitor.connect(service.get_name()).unwrap();
+    for position in 0..4 {
+        visitor.assert_echoes(&mut stream, b"before");
+        let relay = list_routes(&visitor)[0][position];
+        reload_node(&testnet, &visitor, |settings| {
+            settings.paths.excluded_relays = vec![relay];
+        });
+        let mut new_stream = visitor.connect(service.get_name()).unwrap();
+        visitor.assert_echoes(&mut new_stream, b"new");
+        let route = list_routes(&visitor).pop().unwrap();
+        assert!(!route.contains(&relay), "position {position}");
+        wait_until("the open stream has left the excluded relay", || {
+            !list_routes(&visitor)[0].contains(&relay)
+        });
+    }
+
+    // The service notices nothing of this relay, unless it also has it on the route.
+    let relay = list_routes(&visitor)[0][1];
+    let change = format!("denied_relays = ['{relay}']");
+    reload_config(&testnet.manifest.authorities[0], &change, 0);
+    wait_until("the open stream has left the denied relay", || {
+        !list_routes(&visitor)[0].contains(&relay)
+    });
+    visitor.assert_echoes(&mut stream, b"after");
+}
+
+#[test]
+fn service_closes_the_circuits_through_a_guard_that_it_has_left() {
+    let testnet = Testnet::start(&["--relays=12"]);
+    let guards = ["guard0", "guard1", "guard2"].map(|name| testnet.get_node(name).identity);
+    let host = Node::start_with(&testnet, "host", |settings| {
+        settings.paths.guards = vec![guards[0]];
+    });
+    let visitor = Node::start(&testnet, "visitor");
+    let service = host.publish(&ServiceKey::generate(), start_echo_server(), None);
+    let mut stream = visitor.connect(service.get_name()).unwrap();
+    for (guard, excluded_relays) in [(guards[1], vec![guards[0]]), (guards[2], Vec::new())] {
+        visitor.assert_echoes(&mut stream, b"before");
+        let get_move_count = || visitor.client.list_streams()[0].move_count;
+        let move_count = get_move_count();
+        reload_node(&testnet, &host, |settings| {
+            (settings.paths.guards, settings.paths.excluded_relays) =
+                (vec![guard], excluded_relays);
+        });
+        wait_until("the stream has moved", || get_move_count() > move_count);
+    }
+    visitor.assert_echoes(&mut stream, b"after");
+}
+
+/// Each third hop can learn a vanguard, and a page can name any number of hosts.
+#[test]
+fn isolation_by_destination_gives_the_hosts_of_a_page_no_further_third_hops() {
+    let testnet = Testnet::start(&["--relays=36"]);
+    let host = Node::start(&testnet, "host");
+    let visitor = Node::start_with(&testnet, "visitor", |settings| {
+        settings.paths.isolation = Isolation::Destination;
+    });
+    let address = start_echo_server();
+    let services = [(); 2].map(|()| host.publish(&ServiceKey::generate(), address, None));
+    let open_stream = |index: usize| {
+        let hostname = format!("image{index}.{}", services[index % 2].get_name());
+        let options = StreamOptions::default();
+        let mut stream = visitor
+            .run(visitor.client.connect(&hostname, PORT, &options))
+            .unwrap();
+        visitor.assert_echoes(&mut stream, b"request");
+        stream
+    };
+    let _streams = Vec::from_iter((0..30).map(open_stream));
+    let third_hops = HashSet::<_>::from_iter(list_routes(&visitor).iter().map(|route| route[2]));
+    assert!(third_hops.len() <= 8, "{} third hops", third_hops.len());
+}
+
+#[test]
+fn service_has_two_routes_although_its_listed_vanguards_and_gateways_have_different_indexes() {
+    let testnet = Testnet::start(&["--relays=12"]);
+    let key = ServiceKey::generate();
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let create_layer = |names: [Option<&str>; 4]| {
+        let members = names.iter().zip(0..).map(|(name, index)| {
+            let identity = name.map_or(Identity([index; 32]), |name| {
+                testnet.get_node(name).identity
+            });
+            (
+                index.to_string(),
+                json!({ "identity": identity, "expiry_time": now + 3600 }),
+            )
+        });
+        json!({ "members": serde_json::Map::from_iter(members), "replacement_times": [now, now, now] })
+    };
+    let empty_layer = json!({ "members": {}, "replacement_times": [] });
+    let choices = json!({
+        "client_vanguards": empty_layer,
+        "service_vanguards": create_layer([None, None, Some("middle0"), Some("middle1")]),
+        "services": { key.get_name().to_string(): {
+            "gateways": create_layer([Some("middle2"), Some("middle3"), None, None]),
+            "upload_hops": empty_layer,
+        } },
+    });
+    let directory = DataDirectory::open(testnet.directory.path().join("host")).unwrap();
+    directory.save_state("vanguards.json", 1, &choices).unwrap();
+    drop(directory);
+
+    let [host, visitor] = ["host", "visitor"].map(|name| Node::start(&testnet, name));
+    let service = host.publish(&key, start_echo_server(), None);
+    wait_until("the service has two gateways", || {
+        service.get_status().gateway_count == 2
+    });
+    visitor.assert_echoes(&mut visitor.connect(key.get_name()).unwrap(), b"message");
+}
