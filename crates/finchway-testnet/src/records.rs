@@ -82,6 +82,11 @@ pub struct Reset {
     pub message: String,
 }
 
+/// Returns whether `message` is how a reset appears to a reader or a writer. An end of file is none.
+pub fn is_reset_message(message: &str) -> bool {
+    message.contains("Connection reset") || message.contains("Broken pipe")
+}
+
 /// Links a flow to the stream that a client's history records for the same port.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct ProxyConnection {

@@ -8,13 +8,13 @@ use parking_lot::Mutex;
 use super::payload::{CorruptPayload, TruncatedPayload};
 use crate::records::{
     Exchange, ExchangeTiming, GOODPUT_INTERVAL, Gap, MIN_RECORDED_GAP, Reset, Transfer,
-    WorkloadRecords,
+    WorkloadRecords, is_reset_message,
 };
 use crate::scenario::Workload;
 use crate::timeline::{Clock, Timeline};
 
-/// How a reset appears to a reader, to a writer, and in a SOCKS reply. An end of file is none.
-const RESET_MESSAGES: [&str; 3] = ["Connection reset", "Broken pipe", "General failure"];
+/// How a reset appears in a SOCKS reply.
+const RESET_REPLY_MESSAGE: &str = "General failure";
 
 pub struct Recorder {
     pub workload: Workload,
@@ -79,7 +79,7 @@ impl Recorder {
     ) {
         let Err(error) = result else { return };
         let message = format!("{error:#}");
-        if !RESET_MESSAGES.iter().any(|part| message.contains(part)) {
+        if !is_reset_message(&message) && !message.contains(RESET_REPLY_MESSAGE) {
             return self.record_error(&error);
         }
         self.records.lock().resets.push(Reset {

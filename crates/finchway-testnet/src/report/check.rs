@@ -3,18 +3,20 @@
 use serde::Serialize;
 
 use crate::history::HistoryReport;
-use crate::records::Records;
+use crate::records::{Records, is_reset_message};
 
 /// The bound of promise P3.
 pub const MAX_ADDED_LATENCY_MS: f64 = 50.0;
 
 const PAYLOAD_CHECK_NAME: &str = "every received byte is correct";
+const RESET_CHECK_NAME: &str = "no open stream is reset";
 const DAEMON_CHECK_NAME: &str = "no daemon exits";
 const CELL_CHECK_NAME: &str = "P1: cells arrive in order, once and unaltered";
 const RESUME_CHECK_NAME: &str = "P2: no acknowledged byte is lost or repeated";
 /// The checks whose failure no known bug excuses.
-pub const INTEGRITY_CHECK_NAMES: [&str; 4] = [
+pub const INTEGRITY_CHECK_NAMES: [&str; 5] = [
     PAYLOAD_CHECK_NAME,
+    RESET_CHECK_NAME,
     DAEMON_CHECK_NAME,
     CELL_CHECK_NAME,
     RESUME_CHECK_NAME,
@@ -53,6 +55,8 @@ pub fn check_correctness(records: &Records, history: Option<&HistoryReport>) -> 
         .workloads
         .iter()
         .filter(|(_, workload)| workload.corrupt_stream_count > 0);
+    let errors = list_stream_errors(records, history);
+    let resets = (errors.iter()).filter(|error| is_reset_message(error));
     let mut checks = vec![
         Check::from_violations(
             PAYLOAD_CHECK_NAME,
@@ -60,7 +64,8 @@ pub fn check_correctness(records: &Records, history: Option<&HistoryReport>) -> 
                 format!("{} streams of {name}", workload.corrupt_stream_count)
             }),
         ),
-        Check::from_violations("no stream fails", list_stream_errors(records, history)),
+        Check::from_violations("no stream fails", errors.clone()),
+        Check::from_violations(RESET_CHECK_NAME, resets.cloned()),
         Check::from_violations(DAEMON_CHECK_NAME, records.daemon_failures.iter().cloned()),
     ];
     if let Some(HistoryReport { integrity, .. }) = history {

@@ -40,6 +40,8 @@ fn reset_is_a_failure_unless_the_far_end_was_lost() {
     let port = records.histories["client0"].streams[0].application_port;
     add_connection(&mut records, port.unwrap());
     get_workload(&mut records).resets = vec![create_reset(0, None, 5000)];
+    assert_failures(&records, &["no stream fails", "no open stream is reset"]);
+    get_workload(&mut records).resets[0].message = "Error with reply: General failure".to_owned();
     assert_failures(&records, &["no stream fails"]);
 }
 
