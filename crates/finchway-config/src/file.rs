@@ -11,6 +11,8 @@ use std::{
 use serde::de::{DeserializeOwned, IgnoredAny};
 use toml::de::{DeTable, DeValue, Deserializer};
 
+use crate::snapshot::read_through_snapshot;
+
 /// Large enough for a generated scenario; refuses a device or a disk image given by mistake.
 const MAX_FILE_BYTES: u64 = 16 << 20;
 const MAX_TYPO_DISTANCE: usize = 3;
@@ -28,6 +30,12 @@ pub struct ConfigFile {
 
 impl ConfigFile {
     pub fn read(path: &Path) -> Result<Self, ConfigError> {
+        let text = read_through_snapshot(path, || Self::read_text(path))?;
+        let path = path.to_owned();
+        Ok(Self { path, text })
+    }
+
+    fn read_text(path: &Path) -> Result<String, ConfigError> {
         let create_error = |line, cause| ConfigError {
             path: path.to_owned(),
             line,
@@ -42,12 +50,10 @@ impl ConfigFile {
             let cause = format!("the file exceeds the limit of {MAX_FILE_BYTES} bytes");
             return Err(create_error(None, cause));
         }
-        let text = String::from_utf8(bytes).map_err(|error| {
+        String::from_utf8(bytes).map_err(|error| {
             let line = count_lines(&error.as_bytes()[..error.utf8_error().valid_up_to()]);
             create_error(Some(line), "invalid UTF-8; save the file as UTF-8".into())
-        })?;
-        let path = path.to_owned();
-        Ok(Self { path, text })
+        })
     }
 
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T, ConfigError> {

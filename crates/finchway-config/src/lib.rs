@@ -6,6 +6,7 @@ mod file;
 mod network_file;
 mod node_kind;
 mod quantity;
+mod snapshot;
 mod text;
 
 pub use address::{Address, AddressList, RemoteAddress};
@@ -17,4 +18,5 @@ pub use file::{ConfigError, ConfigFile, load_file};
 pub use network_file::NetworkFile;
 pub use node_kind::NodeKind;
 pub use quantity::{Rate, Size, TimeSpan};
+pub use snapshot::ConfigSnapshot;
 pub use text::ParseValueError;

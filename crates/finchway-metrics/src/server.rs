@@ -31,10 +31,10 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_EVICTION_AGE: Duration = Duration::from_millis(20);
 
 /// Beyond `MAX_CONNECTIONS` the oldest connection is closed, so silent ones lock no scraper out.
-pub async fn serve_metrics(listener: TcpListener, registry: Arc<Registry>, readiness: Readiness) {
+pub async fn serve_metrics(listener: &TcpListener, registry: Arc<Registry>, readiness: Readiness) {
     let mut slots = ConnectionSlots::new(MAX_CONNECTIONS, MIN_EVICTION_AGE);
     loop {
-        let (socket, _) = accept_connection(&listener).await;
+        let (socket, _) = accept_connection(listener).await;
         let mut slot = slots.reserve_slot().await;
         let connection = serve_connection(socket, registry.clone(), readiness.clone());
         tokio::spawn(async move { slot.run_handshake(connection).await });
@@ -98,7 +98,7 @@ mod tests {
         let address = listener.local_addr().unwrap();
         let mut registry = Registry::default();
         let readiness = Readiness::register_in(&mut registry, || true);
-        tokio::spawn(serve_metrics(listener, Arc::new(registry), readiness));
+        tokio::spawn(async move { serve_metrics(&listener, Arc::new(registry), readiness).await });
         address
     }
 

@@ -240,15 +240,15 @@ impl Relay {
         Ok(())
     }
 
-    /// Starts to save what the relay otherwise saves only at intervals.
-    pub fn save_state(&self) {
-        self.0.quota.save_exact_usage(self.0.get_traffic_bytes());
-        self.0.descriptor_store.save_descriptors();
-    }
-
-    /// Calls `execute` with the descriptor of the relay's state. If that returns, the relay continues.
+    /// Queues its last writes, and calls `execute` with the descriptor of the relay's state. If that returns, the relay continues.
     pub async fn hand_over(&self, execute: impl FnOnce(RawFd) -> io::Error) -> io::Error {
-        self.0.server.hand_over(execute).await
+        let state = &self.0;
+        state.descriptor_store.save_descriptors();
+        let execute = |descriptor| {
+            let process_bytes = state.get_traffic_bytes();
+            (state.quota).call_with_exact_usage(process_bytes, || execute(descriptor))
+        };
+        state.server.hand_over(execute).await
     }
 
     /// Asks clients to move their circuits, and waits up to `shutdown_timeout` until they have
@@ -270,6 +270,7 @@ fn enable_window_withdrawal(server: &Server, settings: &RelaySettings) -> Result
 
 impl Drop for Relay {
     fn drop(&mut self) {
-        self.save_state();
+        self.0.quota.save_exact_usage(self.0.get_traffic_bytes());
+        self.0.descriptor_store.save_descriptors();
     }
 }

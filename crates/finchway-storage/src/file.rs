@@ -133,7 +133,15 @@ pub fn load_state<T: DeserializeOwned>(
     path: &Path,
     expected_version: u32,
 ) -> Result<Option<T>, StorageError> {
-    let Some(content) = read_file(path)?.map(Zeroizing::new) else {
+    decode_state(path, read_file(path)?, expected_version)
+}
+
+pub fn decode_state<T: DeserializeOwned>(
+    path: &Path,
+    content: Option<Vec<u8>>,
+    expected_version: u32,
+) -> Result<Option<T>, StorageError> {
+    let Some(content) = content.map(Zeroizing::new) else {
         return Ok(None);
     };
     let version = parse_envelope::<IgnoredAny>(path, &content)?.version;

@@ -26,6 +26,10 @@ pub fn load_or_store_key<T: StoredKey>(
     path: &Path,
     create_key: impl FnOnce() -> T::Key,
 ) -> Result<T::Key, StorageError> {
+    // Creating the directory blocks on a frozen file system even if it exists.
+    if let Ok(Some(key)) = load_key::<T>(path) {
+        return Ok(key);
+    }
     let directory = path.parent().unwrap_or(path);
     file::create_directory(directory)?;
     // Without this lock, two processes that start together could each create a key.

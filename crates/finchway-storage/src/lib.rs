@@ -13,6 +13,7 @@ mod summary_file;
 
 use std::{
     fs::{File, TryLockError},
+    os::fd::{AsRawFd, RawFd},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -27,6 +28,7 @@ pub use crate::{
     file::{load_state, store_state},
     identity_key::{load_identity_key, load_or_create_identity_key, load_or_store_identity_key},
     key_file::{StoredKey, load_key, load_or_store_key},
+    state_writer::{PendingWrite, WritePause},
 };
 
 const LOCK_FILE_NAME: &str = "lock";
@@ -90,6 +92,48 @@ impl DataDirectory {
         })
     }
 
+    /// Continues with the directory that the previous program of this process had open. It neither
+    /// fails nor waits for a write. Without the inherited `lock_file`, it takes the lock again.
+    pub fn take_over(path: &Path, lock_file: Option<File>, writes: Vec<PendingWrite>) -> Self {
+        let lock_file = lock_file.or_else(|| {
+            let lock_path = path.join(LOCK_FILE_NAME);
+            file::open_lock_file(&lock_path)
+                .and_then(|file| Ok(file.try_lock().map(|()| file)?))
+                .inspect_err(|error| tracing::warn!("cannot lock {lock_path:?}: {error}"))
+                .ok()
+        });
+        let state_writer = Arc::<StateWriter>::default();
+        for write in writes {
+            state_writer.resume_write(path, write);
+        }
+        Self {
+            path: path.to_owned(),
+            state_writer,
+            lock_file,
+        }
+    }
+
+    /// Opens a running daemon's directory without its lock. State files are read, and never written.
+    pub fn open_for_dry_run(path: &Path) -> Self {
+        let state_writer = Arc::<StateWriter>::default();
+        state_writer.close();
+        Self {
+            path: path.to_owned(),
+            state_writer,
+            lock_file: None,
+        }
+    }
+
+    pub fn get_lock_descriptor(&self) -> Option<RawFd> {
+        self.lock_file.as_ref().map(File::as_raw_fd)
+    }
+
+    /// Defers later writes, and waits for those in progress. Fails with the path of one that is
+    /// still in progress after `timeout`. Only one pause may exist at a time.
+    pub fn pause_writes(&self, timeout: Duration) -> Result<WritePause, PathBuf> {
+        self.state_writer.pause_writes(timeout)
+    }
+
     pub fn get_path(&self) -> &Path {
         &self.path
     }
@@ -105,8 +149,11 @@ impl DataDirectory {
         file_name: &str,
         version: u32,
     ) -> Result<Option<T>, StorageError> {
-        self.flush_file(file_name);
-        file::load_state(&self.path.join(file_name), version)
+        file::decode_state(
+            &self.path.join(file_name),
+            self.read_file(file_name)?,
+            version,
+        )
     }
 
     /// Writes `state` as JSON, together with the `version` of its format.
@@ -141,8 +188,12 @@ impl DataDirectory {
 
     /// Returns the summaries of states that did not fit. After a crash, `file_name` may be newer.
     pub fn load_summaries(&self, file_name: &str) -> Result<Vec<String>, StorageError> {
+        let path = self.path.join(file_name);
+        if self.state_writer.get_inherited_content(&path).is_some() {
+            return Ok(Vec::new());
+        }
         self.flush_file(file_name);
-        summary_file::list_summaries(&self.path.join(file_name))
+        summary_file::list_summaries(&path)
             .map_err(|cause| StorageError::from_io("list", &self.path, cause))
     }
 
@@ -154,8 +205,12 @@ impl DataDirectory {
 
     /// Reads the file that [`Self::write_file`] wrote, or returns `None` if it is absent.
     pub fn read_file(&self, file_name: &str) -> Result<Option<Vec<u8>>, StorageError> {
+        let path = self.path.join(file_name);
+        if let Some(content) = self.state_writer.get_inherited_content(&path) {
+            return Ok(Some(content));
+        }
         self.flush_file(file_name);
-        file::read_file(&self.path.join(file_name))
+        file::read_file(&path)
     }
 
     /// Writes `content` in a binary format that carries its own version.

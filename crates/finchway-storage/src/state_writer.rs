@@ -14,6 +14,7 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::{StorageError, file, spare_file, summary_file};
@@ -23,12 +24,26 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct StateWriter(Arc<Queue>);
 
+/// While it exists, no write is in progress and none starts.
+pub struct WritePause(Arc<Queue>);
+
+/// A write that a program leaves to its successor in the same process.
+#[derive(Serialize, Deserialize)]
+pub struct PendingWrite {
+    file_name: PathBuf,
+    #[serde(with = "serde_bytes")]
+    content: Vec<u8>,
+    summary: Option<String>,
+}
+
 #[derive(Default)]
 struct Queue {
     files: Mutex<BTreeMap<PathBuf, UnsavedFile>>,
     change: Condvar,
     /// Accessed only while `files` is locked.
     is_closed: AtomicBool,
+    /// Changes only while `files` is locked.
+    is_paused: AtomicBool,
 }
 
 #[derive(Default)]
@@ -43,18 +58,60 @@ struct UnsavedFile {
     attempted_count: u64,
     has_thread: bool,
     is_last_request: bool,
+    is_being_written: bool,
+    /// `content` is that of a [`PendingWrite`]. A read must not wait for it, because streams would.
+    is_inherited: bool,
 }
 
 impl StateWriter {
     pub fn write_file(&self, path: PathBuf, content: Zeroizing<Vec<u8>>, summary: Option<String>) {
+        self.queue_write(path, content, summary, false);
+    }
+
+    pub fn resume_write(&self, directory: &Path, write: PendingWrite) {
+        let path = directory.join(write.file_name);
+        self.queue_write(path, write.content.into(), write.summary, true);
+    }
+
+    fn queue_write(
+        &self,
+        path: PathBuf,
+        content: Zeroizing<Vec<u8>>,
+        summary: Option<String>,
+        is_inherited: bool,
+    ) {
         let mut files = self.0.files.lock();
         if self.0.is_closed.load(Relaxed) {
             return;
         }
         let file = files.entry(path.clone()).or_default();
-        file.content = Arc::new(content);
-        file.summary = summary;
+        (file.content, file.summary) = (Arc::new(content), summary);
+        file.is_inherited = is_inherited;
         self.request_attempt(&path, file);
+    }
+
+    /// Returns the content of `path` if its [`PendingWrite`] is neither saved nor superseded.
+    pub fn get_inherited_content(&self, path: &Path) -> Option<Vec<u8>> {
+        let files = self.0.files.lock();
+        let file = files.get(path).filter(|file| file.is_inherited)?;
+        Some(file.content.to_vec())
+    }
+
+    /// Fails with the path of a write that is still in progress after `timeout`. Only one pause may exist.
+    pub fn pause_writes(&self, timeout: Duration) -> Result<WritePause, PathBuf> {
+        // Declared first, because its drop takes the lock.
+        let pause = WritePause(self.0.clone());
+        let mut files = self.0.files.lock();
+        self.0.is_paused.store(true, Relaxed);
+        let find_write = |files: &BTreeMap<PathBuf, UnsavedFile>| {
+            let (path, _) = files.iter().find(|(_, file)| file.is_being_written)?;
+            Some(path.clone())
+        };
+        (self.0.change).wait_while_for(&mut files, |files| find_write(files).is_some(), timeout);
+        match find_write(&files) {
+            Some(path) => Err(path),
+            None => Ok(pause),
+        }
     }
 
     pub fn is_out_of_space(&self, path: &Path) -> bool {
@@ -70,7 +127,9 @@ impl StateWriter {
 
     /// Like [`Self::flush_writes`], for one file and without a timeout.
     pub fn flush_file(&self, path: &Path) {
-        self.flush_matching(|other| other == path, Duration::MAX);
+        if self.get_inherited_content(path).is_none() {
+            self.flush_matching(|other| other == path, Duration::MAX);
+        }
     }
 
     fn flush_matching(&self, is_match: impl Fn(&Path) -> bool, timeout: Duration) -> bool {
@@ -132,6 +191,26 @@ impl StateWriter {
     }
 }
 
+impl WritePause {
+    pub fn list_pending_writes(&self) -> Vec<PendingWrite> {
+        let files = self.0.files.lock();
+        let writes = files.iter().map(|(path, file)| PendingWrite {
+            file_name: path.file_name().unwrap_or_default().into(),
+            content: file.content.to_vec(),
+            summary: file.summary.clone(),
+        });
+        writes.collect()
+    }
+}
+
+impl Drop for WritePause {
+    fn drop(&mut self) {
+        let _files = self.0.files.lock();
+        self.0.is_paused.store(false, Relaxed);
+        self.0.change.notify_all();
+    }
+}
+
 impl std::fmt::Debug for StateWriter {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         formatter.write_str("StateWriter")
@@ -143,7 +222,9 @@ impl Queue {
         let mut files = self.files.lock();
         let mut has_failed = false;
         loop {
-            let file = &files[path];
+            (self.change).wait_while(&mut files, |_| self.is_paused.load(Relaxed));
+            let file = files.get_mut(path).expect("only this thread removes it");
+            file.is_being_written = true;
             let (content, request_count) = (file.content.clone(), file.request_count);
             let (summary, is_last_attempt) = (file.summary.clone(), file.is_last_request);
             let (result, is_out_of_space) = MutexGuard::unlocked(&mut files, || {
@@ -160,7 +241,7 @@ impl Queue {
             has_failed = result.is_err();
             self.change.notify_all();
             let file = files.get_mut(path).expect("only this thread removes it");
-            file.attempted_count = request_count;
+            (file.attempted_count, file.is_being_written) = (request_count, false);
             file.is_out_of_space = is_out_of_space;
             if is_last_attempt || !has_failed && Arc::ptr_eq(&content, &file.content) {
                 files.remove(path);

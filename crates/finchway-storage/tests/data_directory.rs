@@ -192,3 +192,24 @@ fn drop_unlocks_although_a_forked_child_has_the_descriptor() {
     drop(directory);
     DataDirectory::open(root.path()).unwrap();
 }
+
+#[test]
+fn paused_write_passes_to_the_next_program_even_if_the_disk_rejects_it() {
+    let (old_root, new_root) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let old_directory = DataDirectory::open(&old_root).unwrap();
+    let pause = old_directory.pause_writes(Duration::MAX).unwrap();
+    old_directory.save_state("count.json", 1, &7).unwrap();
+    assert!(!old_directory.flush_writes(Duration::from_millis(50)));
+    assert!(!old_root.path().join("count.json").exists());
+
+    let new_path = new_root.path().join("absent");
+    let new_directory = DataDirectory::take_over(&new_path, None, pause.list_pending_writes());
+    assert_eq!(new_directory.load_state("count.json", 1).unwrap(), Some(7));
+    fs::create_dir(&new_path).unwrap();
+    drop(pause);
+    for (directory, path) in [(old_directory, old_root.path()), (new_directory, &new_path)] {
+        assert!(directory.flush_writes(Duration::MAX));
+        let saved_count = finchway_storage::load_state(&path.join("count.json"), 1);
+        assert_eq!(saved_count.unwrap(), Some(7));
+    }
+}

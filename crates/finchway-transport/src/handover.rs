@@ -21,10 +21,9 @@ use finchway_protocol::identity::Identity;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-use self::state_file::{StateReader, StateWriter};
 pub use self::{
     descriptors::{adopt_descriptor, call_with_inheritable},
-    state_file::HANDOVER_VERSION,
+    state_file::{HANDOVER_VERSION, READABLE_VERSIONS, StateReader, StateWriter},
 };
 use crate::{
     StreamAborter,
@@ -129,6 +128,7 @@ impl PausedWorkers {
         execute: impl FnOnce(RawFd) -> io::Error,
     ) -> io::Result<std::convert::Infallible> {
         self.wait_for_streams()?;
+        self.publish_counts();
         let (engines, now) = (self.list_engines(), Instant::now());
         let mut descriptors = [&listeners[..], &monitor_connections].concat();
         let mut writer = StateWriter::create()?;
@@ -203,7 +203,13 @@ impl PausedWorkers {
             .workers
             .iter_mut()
             .for_each(Worker::handle_queued_requests);
+        paused.publish_counts();
         stream_count
+    }
+
+    /// The quota needs the last bytes before an upgrade, and a drain the streams right after it.
+    fn publish_counts(&mut self) {
+        (self.workers.iter_mut()).for_each(|worker| worker.engine.publish_counts());
     }
 }
 

@@ -248,7 +248,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         }
         Command::Reload(daemon) => request_reload(&daemon.find_config_path()?)?,
         Command::Upgrade(arguments) => print_result(&request_upgrade(arguments)?)?,
-        Command::CheckHandover(arguments) => print_result(check_handover(arguments)?)?,
+        Command::CheckHandover(arguments) => print_result(&check_handover(arguments)?)?,
         Command::Network(NetworkCommand::Show { config, caches }) => {
             print_result(&format_network_file(&config.path, caches)?)?
         }

@@ -137,12 +137,14 @@ impl<K: KindConfig> Config<K> {
     pub fn check_takeover(
         path: &Path,
         running_settings: &FixedSettings,
-    ) -> Result<(), ConfigError> {
-        let (config, _) = Self::load(path)?;
-        let settings = config.get_fixed_settings();
-        match (FIXED_KEYS.into_iter()).find(|&key| settings.get(key) != running_settings.get(key)) {
+    ) -> Result<(Self, K::Settings), ConfigError> {
+        let (config, settings) = Self::load(path)?;
+        let fixed_settings = config.get_fixed_settings();
+        match (FIXED_KEYS.into_iter())
+            .find(|&key| fixed_settings.get(key) != running_settings.get(key))
+        {
             Some(key) => Err(config.file.reject_key(key, RESTART_MESSAGE)),
-            None => Ok(()),
+            None => Ok((config, settings)),
         }
     }
 

@@ -5,40 +5,32 @@ mod client;
 mod client_group;
 mod kinds;
 mod services;
+mod signals;
 mod upgrade;
 mod worker_count;
 
 use std::{
-    env, io,
+    io, mem,
     os::fd::RawFd,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-        mpsc,
-    },
+    sync::{Arc, OnceLock, atomic::Ordering, mpsc},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use finchway_client::ClientCore;
-use finchway_config::{Address, NodeKind};
+use finchway_config::{Address, ConfigSnapshot, NodeKind};
 use finchway_directory::{DirectoryHandle, DirectorySettings};
 use finchway_metrics::{Metrics, Readiness, serve_metrics};
 use finchway_protocol::identity::Identity;
 use finchway_storage::DataDirectory;
-use finchway_transport::handover::InheritedState;
+use finchway_transport::{handover::InheritedState, listener::bind_listener};
 use prometheus_client::registry::Registry;
 use sd_notify::NotifyState;
-use signal_hook::{
-    consts::{SIGINT, SIGTERM},
-    flag::register_conditional_shutdown,
-};
 use tokio::{
-    net::TcpListener,
+    net::{TcpListener, UnixListener},
     runtime::{self, Runtime},
-    signal::unix::{Signal, SignalKind, signal},
     sync::{Mutex, oneshot},
 };
 use tracing::{error, info, warn};
@@ -51,7 +43,10 @@ use self::services::{HiddenServices, encode_event};
 pub use self::upgrade::{
     CheckHandoverArguments, UpgradeArguments, check_handover, request_upgrade,
 };
-use self::upgrade::{Requester, Takeover, describe_unsupported_kind};
+use self::{
+    signals::{ReceivedSignals, Signals},
+    upgrade::{Takeover, describe_unsupported_kind, find_binary_path},
+};
 use crate::{
     config::{Config, KindConfig},
     huge_pages,
@@ -71,6 +66,7 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(15);
 const INTERRUPT_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a start waits for its writes, which could otherwise take the status socket's inode.
 const START_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
+const BIND_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 type Settings<D> = <<D as Daemon>::Config as KindConfig>::Settings;
 
@@ -118,9 +114,6 @@ pub trait Daemon: Sized + Send + Sync + 'static {
         anyhow::bail!(describe_unsupported_kind(Self::Config::KIND))
     }
 
-    /// Starts the writes that dropping the daemon would.
-    fn save_state(&self) {}
-
     /// Calls `execute` with the descriptor of the daemon's state. If that returns, the daemon continues.
     fn hand_over(
         &self,
@@ -149,36 +142,39 @@ pub fn run_daemon<D: Daemon>(config_path: &Path) -> Result<()> {
 }
 
 fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) -> Result<()> {
-    let hangups = listen_for_hangups()?;
     #[cfg(feature = "testnet")]
     crate::testnet::apply_parent_death_signal()?;
-    let (inherited, requester) = Takeover::receive_state()?
-        .map(|takeover| (takeover.state, takeover.requester))
-        .unzip();
-    let start_daemon = async |settings, data_directory, registry: &mut Registry| match inherited {
-        Some(state) => D::take_over(settings, data_directory, registry, state).await,
-        None => start_daemon(settings, data_directory, registry).await,
-    };
+    let mut takeover = Takeover::receive_state()?;
+    let signals = Signals::install_handlers(takeover.is_some())?;
     start_log_thread()?;
-    let (config, mut settings) = Config::load(config_path)?;
-    let worker_threads = (config.data_path.worker_threads)
-        .unwrap_or_else(|| D::choose_worker_threads(&mut settings, &config.common.data_directory));
-    let runtime = create_runtime(worker_threads)?;
+    let mut snapshot = (takeover.as_mut()).map_or_else(ConfigSnapshot::default, |takeover| {
+        mem::take(&mut takeover.config_snapshot)
+    });
+    let (config, mut settings) = snapshot.call_with_files(|| Config::load(config_path))?;
+    drop(snapshot);
+    let runtime = create_runtime(select_worker_threads::<D>(&config, &mut settings))?;
     // Its timer would nearly double the wake-ups of an idle client.
     if D::Config::KIND != NodeKind::Client {
         runtime.spawn(huge_pages::follow_load());
     }
-    let (data_directory, status_server, flush_timeout) = runtime.block_on(handle_signals(
-        config_path,
-        config,
-        settings,
-        start_daemon,
-        hangups,
-        requester,
-    ))?;
+    let (data_directory, flush_timeout) = runtime.block_on(async {
+        let service = start_services(
+            config_path,
+            config,
+            settings,
+            start_daemon,
+            &signals,
+            takeover,
+        )
+        .await?;
+        anyhow::Ok((
+            service.data_directory.clone(),
+            handle_signals(service, signals).await,
+        ))
+    })?;
     // This drops the daemon, which saves its final state.
     drop(runtime);
-    if !finish_writes(&data_directory, status_server, flush_timeout) {
+    if !finish_writes(&data_directory, flush_timeout) {
         warn!("exiting with unsaved state, because the disk is full or does not respond");
     }
     // Dropping it would wait for a stalled disk without a limit.
@@ -188,16 +184,12 @@ fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) ->
 
 /// Waits at most `timeout` for the last changes to `data_directory`, each of which a stalled disk
 /// can block. Returns whether all state is saved.
-fn finish_writes(
-    data_directory: &Arc<DataDirectory>,
-    status_server: StatusServer,
-    timeout: Duration,
-) -> bool {
+fn finish_writes(data_directory: &Arc<DataDirectory>, timeout: Duration) -> bool {
     let (directory, start_time) = (data_directory.clone(), Instant::now());
     let (sender, receiver) = mpsc::channel();
     let _ = thread::Builder::new().spawn(move || {
         let has_new_files = directory.finish_new_files(timeout);
-        drop(status_server);
+        StatusServer::remove_socket(&directory);
         let is_saved = directory.flush_writes(timeout) && has_new_files;
         // The final writes may have needed the same inode.
         StatusServer::reserve_inode(&directory);
@@ -209,12 +201,12 @@ fn finish_writes(
     })
 }
 
-/// Comes first, because the default action of SIGHUP would end the process. The listener outlives
-/// this runtime; the daemon's own depends on the configuration.
-fn listen_for_hangups() -> io::Result<Signal> {
-    let runtime = runtime::Builder::new_current_thread().enable_io().build()?;
-    let _context = runtime.enter();
-    signal(SignalKind::hangup())
+fn select_worker_threads<D: Daemon>(
+    config: &Config<D::Config>,
+    settings: &mut Settings<D>,
+) -> usize {
+    (config.data_path.worker_threads)
+        .unwrap_or_else(|| D::choose_worker_threads(settings, &config.common.data_directory))
 }
 
 /// The runtime does handshakes, DNS and directory work but never carries cells, so the main thread
@@ -231,38 +223,14 @@ fn create_runtime(worker_threads: usize) -> io::Result<Runtime> {
         .build()
 }
 
-/// Returns the data directory, the status server, and how long the exit may wait for the disk.
-async fn handle_signals<D: Daemon>(
-    config_path: &Path,
-    config: Config<D::Config>,
-    settings: Settings<D>,
-    start_daemon: impl Start<D>,
-    mut hangups: Signal,
-    requester: Option<Requester>,
-) -> Result<(Arc<DataDirectory>, StatusServer, Duration)> {
-    let mut terminations = signal(SignalKind::terminate())?;
-    let mut interrupts = signal(SignalKind::interrupt())?;
-    // The start may block on the disk, and has no stream or count to lose.
-    let is_starting = Arc::new(AtomicBool::new(true));
-    for signal_number in [SIGINT, SIGTERM] {
-        register_conditional_shutdown(signal_number, 0, is_starting.clone())?;
-    }
-    // The lock comes first, so that a second daemon reports it rather than a port in use.
-    let data_directory = Arc::new(DataDirectory::open(&config.common.data_directory)?);
-    let (service, status_server) = start_services(
-        config_path,
-        config,
-        settings,
-        data_directory.clone(),
-        start_daemon,
-    )
-    .await?;
-    is_starting.store(false, Ordering::SeqCst);
-    notify_service_manager(&[NotifyState::Ready]);
-    if let Some(requester) = requester {
-        requester.report_success();
-    }
-
+/// Returns how long the exit may wait for the disk.
+async fn handle_signals<D: Daemon>(service: Arc<Service<D>>, signals: Signals) -> Duration {
+    let Signals {
+        mut hangups,
+        mut interrupts,
+        mut terminations,
+        ..
+    } = signals;
     let reloaded_service = service.clone();
     tokio::spawn(async move {
         while hangups.recv().await.is_some() {
@@ -272,51 +240,67 @@ async fn handle_signals<D: Daemon>(
     });
     tokio::select! {
         _ = terminations.recv() => {}
-        _ = interrupts.recv() => return Ok((data_directory, status_server, INTERRUPT_FLUSH_TIMEOUT)),
+        _ = interrupts.recv() => return INTERRUPT_FLUSH_TIMEOUT,
     }
 
     notify_service_manager(&[NotifyState::Stopping]);
     info!("shutting down; another signal exits at once");
-    let flush_timeout = tokio::select! {
+    tokio::select! {
         () = service.daemon.shut_down() => FLUSH_TIMEOUT,
         _ = terminations.recv() => INTERRUPT_FLUSH_TIMEOUT,
         _ = interrupts.recv() => INTERRUPT_FLUSH_TIMEOUT,
-    };
-    Ok((data_directory, status_server, flush_timeout))
+    }
 }
 
 async fn start_services<D: Daemon>(
     config_path: &Path,
     config: Config<D::Config>,
     settings: Settings<D>,
-    data_directory: Arc<DataDirectory>,
     start_daemon: impl Start<D>,
-) -> Result<(Arc<Service<D>>, StatusServer)> {
+    signals: &Signals,
+    mut takeover: Option<Takeover>,
+) -> Result<Arc<Service<D>>> {
     let start_time = Instant::now();
-    StatusServer::reserve_inode(&data_directory);
+    let path = &config.common.data_directory;
+    // The lock comes first, so that a second daemon reports it rather than a port in use.
+    let data_directory = Arc::new(match &mut takeover {
+        Some(takeover) => {
+            let writes = mem::take(&mut takeover.pending_writes);
+            DataDirectory::take_over(path, takeover.lock_file.take(), writes)
+        }
+        None => DataDirectory::open(path).inspect(StatusServer::reserve_inode)?,
+    });
     let identity = data_directory.load_or_create_identity_key()?.get_identity();
     info!(
         "starting finchway {} {VERSION} with identity {identity}",
         D::Config::KIND
     );
-    let metrics_listener = match config.common.metrics_listen {
-        Some(address) => Some(bind_metrics_listener(address).await?),
-        None => None,
+    let metrics_address = config.common.metrics_listen;
+    let metrics_listener = match (&mut takeover, metrics_address) {
+        (Some(takeover), _) => takeover
+            .metrics_listener
+            .take()
+            .map(TcpListener::from_std)
+            .transpose()?,
+        (None, address) => address.map(bind_metrics_listener).transpose()?,
     };
 
     let mut registry = Registry::default();
     let prefixed_registry = registry.sub_registry_with_prefix("finchway");
-    let daemon = Arc::new(start_daemon(settings, data_directory.clone(), prefixed_registry).await?);
+    let directory = data_directory.clone();
+    let daemon = Arc::new(match &mut takeover {
+        Some(takeover) => {
+            let streams = mem::take(&mut takeover.streams);
+            D::take_over(settings, directory, prefixed_registry, streams).await?
+        }
+        None => start_daemon(settings, directory, prefixed_registry).await?,
+    });
     let probed_daemon = daemon.clone();
     let readiness = Readiness::register_in(prefixed_registry, move || probed_daemon.is_ready());
     let measured_daemon = daemon.clone();
     registry.register_collector(Box::new(DaemonMetrics::new(move || {
         measured_daemon.get_details()
     })));
-    let registry = Arc::new(registry);
-    if let Some(listener) = metrics_listener {
-        tokio::spawn(serve_metrics(listener, registry.clone(), readiness));
-    }
 
     let summary_period = if config.common.testing_network {
         TESTING_SUMMARY_PERIOD
@@ -327,29 +311,82 @@ async fn start_services<D: Daemon>(
         daemon,
         identity,
         start_time,
-        registry,
-        binary_path: env::current_exe().context("cannot read /proc/self/exe")?,
+        registry: Arc::new(registry),
+        binary_path: (takeover
+            .as_mut()
+            .and_then(|takeover| takeover.binary_path.take()))
+        .map_or_else(find_binary_path, Ok)
+        .context("cannot find the path of this program")?,
         data_directory: data_directory.clone(),
         config_path: config_path.to_owned(),
         startup_config: config,
         reserve: Arc::default(),
         reload_lock: Mutex::default(),
+        upgrade_lock: Mutex::default(),
+        received_signals: signals.received.clone(),
+        status_listener: OnceLock::new(),
+        metrics_listener: OnceLock::new(),
     });
-    let [summarized_service, queried_service] = [service.clone(), service.clone()];
+    let [summarized_service, queried_service, scraped_service] = [(); 3].map(|()| service.clone());
     tokio::spawn(log_summaries(summary_period, move || {
         summarized_service.create_report()
     }));
-    data_directory.flush_writes(START_FLUSH_TIMEOUT);
-    let status_server =
-        StatusServer::start(data_directory, service.reserve.clone(), move |request| {
+    if let Some(address) = metrics_address {
+        tokio::spawn(async move {
+            let listener =
+                obtain_listener(metrics_listener, || bind_metrics_listener(address)).await;
+            let listener = scraped_service.metrics_listener.get_or_init(|| listener);
+            serve_metrics(listener, scraped_service.registry.clone(), readiness).await;
+        });
+    }
+    let status_listener = match &mut takeover {
+        Some(takeover) => match takeover.status_listener.take() {
+            Some(listener) => Some(UnixListener::from_std(listener)?),
+            None => StatusServer::bind_socket(&data_directory).ok(),
+        },
+        None => {
+            data_directory.flush_writes(START_FLUSH_TIMEOUT);
+            Some(StatusServer::bind_socket(&data_directory)?)
+        }
+    };
+    tokio::spawn(async move {
+        let listener = obtain_listener(status_listener, || {
+            StatusServer::bind_socket(&data_directory)
+        })
+        .await;
+        let service = queried_service.clone();
+        let listener = service.status_listener.get_or_init(|| listener);
+        StatusServer::serve_requests(listener, service.reserve.clone(), move |request| {
             queried_service.clone().handle_request(request)
-        })?;
-    Ok((service, status_server))
+        })
+        .await;
+    });
+    signals.is_starting.store(false, Ordering::SeqCst);
+    notify_service_manager(&[NotifyState::Ready]);
+    if let Some(takeover) = takeover {
+        takeover.requester.report_success();
+    }
+    Ok(service)
 }
 
-async fn bind_metrics_listener(address: Address) -> Result<TcpListener> {
-    let listener = TcpListener::bind(address.0).await;
-    listener.with_context(|| format!("cannot listen on {address} (metrics_listen)"))
+fn bind_metrics_listener(address: Address) -> Result<TcpListener> {
+    bind_listener(address.0).with_context(|| format!("cannot listen on {address} (metrics_listen)"))
+}
+
+/// Version 1 of the handover passes on neither the metrics nor the status listener, and a failure to
+/// create one must not cost the streams.
+async fn obtain_listener<T>(listener: Option<T>, bind: impl Fn() -> Result<T>) -> T {
+    let mut result = listener.map_or_else(&bind, Ok);
+    if let Err(error) = &result {
+        warn!("{error:#}; retrying");
+    }
+    loop {
+        match result {
+            Ok(listener) => return listener,
+            Err(_) => tokio::time::sleep(BIND_RETRY_INTERVAL).await,
+        }
+        result = bind();
+    }
 }
 
 /// A running daemon, with what its operator's requests need.
@@ -358,7 +395,7 @@ struct Service<D: Daemon> {
     identity: Identity,
     start_time: Instant,
     registry: Arc<Registry>,
-    /// Read at the start, since it changes when a package replaces the file.
+    /// The path by which the program was started, with its symbolic links unresolved.
     binary_path: PathBuf,
     data_directory: Arc<DataDirectory>,
     config_path: PathBuf,
@@ -366,6 +403,10 @@ struct Service<D: Daemon> {
     reserve: Arc<DescriptorReserve>,
     /// Keeps an earlier reload from overtaking a later one.
     reload_lock: Mutex<()>,
+    upgrade_lock: Mutex<()>,
+    received_signals: ReceivedSignals,
+    status_listener: OnceLock<UnixListener>,
+    metrics_listener: OnceLock<TcpListener>,
 }
 
 /// What a reload reads from disk.
@@ -448,6 +489,7 @@ impl<D: Daemon> Service<D> {
 
     async fn apply_config_file(&self) -> Result<()> {
         let _guard = self.reload_lock.lock().await;
+        self.received_signals.set_has_reload(true);
         let (path, directory) = (self.config_path.clone(), self.daemon.get_directory());
         let has_directory = directory.is_some();
         let load_files = move || -> Result<LoadedFiles<D>> {

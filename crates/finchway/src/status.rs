@@ -29,7 +29,7 @@ pub use self::{
     server::{DescriptorReserve, Response, StatusServer},
     socket::{
         ConfigFileId, ReloadRejection, Request, check_config_file, fetch_report, fetch_response,
-        open_session, request_reload,
+        open_session, request_reload, send_request_within,
     },
     streams::{format_streams, request_new_identity},
     top::run_top,

@@ -98,12 +98,22 @@ impl Quota {
     /// `process_bytes` is all the traffic since the process started.
     pub fn record_traffic(&self, process_bytes: u64) {
         self.count_traffic(process_bytes);
-        self.save_usage(|ledger| ledger.take_reservation(Instant::now()));
+        // Held until the write is queued, so that an older usage cannot replace a newer one.
+        let mut ledger = self.ledger.lock();
+        self.save_usage(ledger.take_reservation(Instant::now()));
     }
 
     pub fn save_exact_usage(&self, process_bytes: u64) {
+        self.call_with_exact_usage(process_bytes, || ());
+    }
+
+    /// Queues the exact usage, which no reservation replaces during `operation`. The next program
+    /// would charge that as a crash.
+    pub fn call_with_exact_usage<T>(&self, process_bytes: u64, operation: impl FnOnce() -> T) -> T {
         self.count_traffic(process_bytes);
-        self.save_usage(Ledger::take_exact_usage);
+        let mut ledger = self.ledger.lock();
+        self.save_usage(ledger.take_exact_usage());
+        operation()
     }
 
     fn count_traffic(&self, process_bytes: u64) {
@@ -145,10 +155,8 @@ impl Quota {
     }
 
     /// A slow disk does not stop the relay; the count in memory still enforces the quota.
-    fn save_usage(&self, take_usage: fn(&mut Ledger) -> Option<Usage>) {
-        // Held until the write is queued, so that an older usage cannot replace a newer one.
-        let mut ledger = self.ledger.lock();
-        if let Some(usage) = take_usage(&mut ledger)
+    fn save_usage(&self, usage: Option<Usage>) {
+        if let Some(usage) = usage
             && let Err(error) = self.data_directory.save_state_with_summary(
                 FILE_NAME,
                 FILE_VERSION,

@@ -3,19 +3,22 @@
 use std::{
     fs::File,
     io::{self, BufReader, BufWriter, Seek},
+    ops::RangeInclusive,
     os::fd::OwnedFd,
 };
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Serialize, de::DeserializeOwned};
 
-/// A program takes over only from one with its version. Fields and variants are saved by name, so
-/// a new field with a default needs no new version. Any change of a name or a meaning does.
-pub const HANDOVER_VERSION: u32 = 1;
+/// Fields and variants are saved by name, so a new field with a default needs no new version. Any
+/// change of a name or a meaning does. Version 2 has the records of version 1, and its process also
+/// passes on the lock, the other listeners and blocked signals.
+pub const HANDOVER_VERSION: u32 = 2;
+pub const READABLE_VERSIONS: RangeInclusive<u32> = 1..=HANDOVER_VERSION;
 
-pub(super) struct StateWriter(BufWriter<File>);
+pub struct StateWriter(BufWriter<File>);
 
-pub(super) struct StateReader(BufReader<File>);
+pub struct StateReader(BufReader<File>);
 
 impl StateWriter {
     pub fn create() -> io::Result<Self> {
@@ -40,9 +43,9 @@ impl StateReader {
     pub fn open(file: OwnedFd) -> io::Result<Self> {
         let mut reader = Self(BufReader::new(file.into()));
         match reader.read_record()? {
-            HANDOVER_VERSION => Ok(reader),
+            version if READABLE_VERSIONS.contains(&version) => Ok(reader),
             version => Err(io::Error::other(format!(
-                "the state has version {version}, expected {HANDOVER_VERSION}"
+                "the state has version {version}, expected {READABLE_VERSIONS:?}"
             ))),
         }
     }
@@ -72,7 +75,7 @@ mod tests {
     #[test]
     fn state_of_version_1_has_the_present_fields() {
         let state: Value = serde_json::from_str(include_str!("version_1.json")).unwrap();
-        assert_eq!(state["version"], HANDOVER_VERSION);
+        assert_eq!(state["version"], *READABLE_VERSIONS.start());
         assert_eq!(convert_value::<Header>(&state["header"]), state["header"]);
         assert_eq!(
             convert_value::<SavedStream>(&state["stream"]),

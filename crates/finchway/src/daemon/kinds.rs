@@ -84,10 +84,6 @@ impl Daemon for Relay {
         data_path.worker_threads
     }
 
-    fn save_state(&self) {
-        Relay::save_state(self);
-    }
-
     fn get_directory(&self) -> Option<DirectoryHandle> {
         Some(self.get_publisher().get_subscriber().get_handle())
     }

@@ -1,46 +1,58 @@
 //! `finchway upgrade`: replaces a daemon's program by `execve`, within the same process.
+//!
+//! Whatever can fail is checked before `execve`, or is inherited, or is not fatal afterwards.
+
+mod check;
+mod takeover;
 
 use std::{
+    convert::Infallible,
     env,
-    ffi::CString,
+    ffi::{CString, OsStr, OsString},
     fs::File,
     io::{self, Write},
     os::{
-        fd::{AsRawFd, OwnedFd, RawFd},
-        unix::{ffi::OsStrExt, net::UnixStream, process::CommandExt},
+        fd::{AsRawFd, RawFd},
+        unix::{
+            ffi::{OsStrExt, OsStringExt},
+            net::UnixStream,
+        },
     },
     path::{self, Path, PathBuf},
-    process::{Command, Stdio},
     sync::Arc,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use clap::Args;
 use finchway_config::NodeKind;
-use finchway_transport::handover::{
-    HANDOVER_VERSION, InheritedState, adopt_descriptor, call_with_inheritable,
-};
-use nix::sys::signal::{SigSet, Signal};
+use finchway_transport::handover::{StateWriter, call_with_inheritable};
 use serde::{Deserialize, Serialize};
 use tracing::{error, info};
 
-use super::{Daemon, Service, VERSION};
+use self::{
+    check::check_binary,
+    takeover::{HANDOVER_VARIABLE, SavedProcess},
+};
+pub use self::{
+    check::{CheckHandoverArguments, check_handover},
+    takeover::Takeover,
+};
+use super::{
+    Daemon, Service, run_on_thread,
+    signals::{ExecutionFailure, PAUSE_TIMEOUT},
+};
 use crate::{
-    config::{Config, EndpointConfig, FixedSettings, KindConfig, RelayConfig, read_data_directory},
+    config::{KindConfig, read_data_directory},
     logging::flush_log,
-    status::{DaemonSelector, Request, check_config_file, open_session},
+    status::{DaemonSelector, Request, check_config_file, send_request_within},
 };
 
-/// Has the descriptors of the state and of the connection from `finchway upgrade`.
-const HANDOVER_VARIABLE: &str = "FINCHWAY_HANDOVER";
-/// The output of `check-handover`. Any other program may exit with status 0 too.
-const CHECK_ANSWER: &str = "finchway can take over";
-const CHECK_TIMEOUT: Duration = Duration::from_secs(20);
-/// Streams are served meanwhile. After it, the next program starts from the files that are on the disk.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a write to the data directory that is in progress may take. Streams are served meanwhile.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the command waits for the result.
 const UPGRADE_TIMEOUT: Duration = Duration::from_secs(60);
+const NO_THREAD_MESSAGE: &str = "cannot start a thread";
 
 #[derive(Args, Debug)]
 pub struct UpgradeArguments {
@@ -49,16 +61,6 @@ pub struct UpgradeArguments {
     /// The new program [default: the file that is now at the daemon's own path]
     #[arg(long, value_name = "PATH")]
     binary: Option<PathBuf>,
-}
-
-/// Earlier releases run this command, so it must keep its form.
-#[derive(Args, Debug)]
-pub struct CheckHandoverArguments {
-    handover_version: u32,
-    kind: NodeKind,
-    config_path: PathBuf,
-    /// The running daemon's [`FixedSettings`], as JSON.
-    fixed_settings: String,
 }
 
 /// The daemon's answer, which may come from another release than the request.
@@ -74,41 +76,32 @@ pub fn request_upgrade(arguments: UpgradeArguments) -> Result<String> {
     let config_path = arguments.daemon.find_config_path()?;
     let data_directory = read_data_directory(&config_path)?;
     check_config_file(&data_directory, &config_path)?;
-    let binary = arguments.binary.map(path::absolute).transpose()?;
-    let stream = open_session(&data_directory, Request::Upgrade(binary))?;
-    stream.set_read_timeout(Some(UPGRADE_TIMEOUT))?;
-    match serde_json::from_reader(stream) {
+    let request = Request::Upgrade(arguments.binary.map(path::absolute).transpose()?);
+    match serde_json::from_str(&send_request_within(
+        &data_directory,
+        request,
+        UPGRADE_TIMEOUT,
+    )?) {
         Ok(UpgradeResult::Version(version)) => Ok(format!("finchway {version} has taken over")),
         Ok(UpgradeResult::Error(cause)) => bail!("the daemon continues unchanged: {cause}"),
         Err(_) => bail!(
-            "the daemon gave no result within {UPGRADE_TIMEOUT:?}. Either it has ended, as its log \
-             would show, or it is release 0.3.0 or older, and needs a restart instead"
+            "the daemon gave no result. Either it has ended, as its log would show, or it is release \
+             0.3.0 or older, and needs a restart instead"
         ),
     }
 }
 
-/// Runs in the new program, while the old one still serves. Returns [`CHECK_ANSWER`].
-pub fn check_handover(arguments: CheckHandoverArguments) -> Result<&'static str> {
-    let version = arguments.handover_version;
-    ensure!(
-        version == HANDOVER_VERSION,
-        "finchway {VERSION} reads version {HANDOVER_VERSION} of the streams' state, not {version}; \
-         restart the daemon instead"
-    );
-    let (path, settings) = (
-        &arguments.config_path,
-        serde_json::from_str(&arguments.fixed_settings)?,
-    );
-    match arguments.kind {
-        NodeKind::Relay => Config::<RelayConfig>::check_takeover(path, &settings)?,
-        NodeKind::Endpoint => Config::<EndpointConfig>::check_takeover(path, &settings)?,
-        kind => bail!(describe_unsupported_kind(kind)),
-    }
-    Ok(CHECK_ANSWER)
-}
-
 pub fn describe_unsupported_kind(kind: NodeKind) -> String {
     format!("only a relay or an endpoint can be upgraded in place; restart a {kind} instead")
+}
+
+/// Returns the path by which this program was started, whose symbolic links may change.
+pub fn find_binary_path() -> io::Result<PathBuf> {
+    match Path::new(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes())) {
+        // The name of a descriptor, as after an upgrade from version 1.
+        path if path.starts_with("/proc") || path.starts_with("/dev/fd") => env::current_exe(),
+        path => path::absolute(path),
+    }
 }
 
 impl<D: Daemon> Service<D> {
@@ -121,117 +114,108 @@ impl<D: Daemon> Service<D> {
         let Ok(requester) = requester.into_std() else {
             return;
         };
-        let _guard = self.reload_lock.lock().await;
+        let _guard = self.upgrade_lock.lock().await;
         let path = binary.as_deref().unwrap_or(&self.binary_path);
         let Err(cause) = self.replace_program(path, &requester).await;
         error!("cannot upgrade: {cause:#}");
         send_result(requester, &UpgradeResult::Error(format!("{cause:#}")));
     }
 
-    async fn replace_program(
-        &self,
-        path: &Path,
-        requester: &UnixStream,
-    ) -> Result<std::convert::Infallible> {
+    async fn replace_program(&self, path: &Path, requester: &UnixStream) -> Result<Infallible> {
         // Opened once, so that the program that runs is the one that was checked.
-        let binary = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
+        let owned_path = path.to_owned();
+        let binary = (run_on_thread(|| File::open(owned_path)).await)
+            .context(NO_THREAD_MESSAGE)?
+            .with_context(|| format!("cannot open {path:?}"))?;
+        let checked_revision = read_revision(&binary)?;
         let settings = self.startup_config.get_fixed_settings();
-        check_binary(&binary, D::Config::KIND, &self.config_path, &settings)
+        self.received_signals.set_has_reload(false);
+        let config_snapshot = check_binary(&binary, D::Config::KIND, &self.config_path, &settings)
             .await
             .with_context(|| format!("{path:?} cannot take over"))?;
         info!("upgrading to {path:?}");
-        self.daemon.save_state();
-        self.data_directory.flush_writes(FLUSH_TIMEOUT);
+        let directory = self.data_directory.clone();
+        let write_pause = (run_on_thread(move || directory.pause_writes(WRITE_TIMEOUT)).await)
+            .context(NO_THREAD_MESSAGE)?
+            .map_err(|path| {
+                anyhow!("the disk has not written {path:?} within {WRITE_TIMEOUT:?}")
+            })?;
         flush_log();
-        let execute = |state| execute_binary(&binary, state, requester.as_raw_fd());
-        let cause = self.daemon.hand_over(execute).await;
+        let execute = |streams| {
+            if read_revision(&binary)? != checked_revision {
+                return Err(io::Error::other("the file has changed since its check"));
+            }
+            let process = SavedProcess {
+                binary_path: Some(path.into()),
+                config_snapshot: Some(config_snapshot),
+                lock_file: self.data_directory.get_lock_descriptor(),
+                status_listener: self.status_listener.get().map(AsRawFd::as_raw_fd),
+                metrics_listener: self.metrics_listener.get().map(AsRawFd::as_raw_fd),
+                pending_writes: write_pause.list_pending_writes(),
+            };
+            self.execute_binary(&binary, streams, requester.as_raw_fd(), &process)
+        };
+        let cause = (self.daemon.hand_over(|streams| {
+            let Err(error) = execute(streams);
+            error
+        }))
+        .await;
         Err(anyhow!(cause).context(format!("cannot start {path:?}")))
     }
+
+    fn execute_binary(
+        &self,
+        binary: &File,
+        streams: RawFd,
+        requester: RawFd,
+        process: &SavedProcess,
+    ) -> io::Result<Infallible> {
+        let mut writer = StateWriter::create()?;
+        writer.write_record(process)?;
+        let process_file = writer.finish_file()?;
+        let mut descriptors = vec![requester, process_file.as_raw_fd()];
+        descriptors.extend(
+            [
+                process.lock_file,
+                process.status_listener,
+                process.metrics_listener,
+            ]
+            .iter()
+            .flatten(),
+        );
+        let handover = format!("{streams},{requester},{}", process_file.as_raw_fd());
+        let variables = env::vars_os()
+            .filter(|(name, _)| name != HANDOVER_VARIABLE)
+            .chain([(HANDOVER_VARIABLE.into(), handover.into())])
+            .map(|(name, value)| [name, value].join(OsStr::new("=")));
+        let (arguments, environment) = (to_c_strings(env::args_os())?, to_c_strings(variables)?);
+        let path = CString::new(get_descriptor_path(binary))?;
+        Err(call_with_inheritable(&descriptors, || {
+            match (self.received_signals).execute_program(&path, &arguments, &environment) {
+                ExecutionFailure::ShuttingDown => io::Error::other("the daemon is shutting down"),
+                ExecutionFailure::BlockedThread => io::Error::other(format!(
+                    "a thread has not paused within {PAUSE_TIMEOUT:?}, as when it waits for a disk"
+                )),
+                ExecutionFailure::System(error) => error.into(),
+            }
+        }))
+    }
+}
+
+/// Changes if `binary` is overwritten, but not if another file takes its path.
+fn read_revision(binary: &File) -> io::Result<(u64, SystemTime)> {
+    let metadata = binary.metadata()?;
+    Ok((metadata.len(), metadata.modified()?))
 }
 
 fn get_descriptor_path(binary: &File) -> String {
     format!("/proc/self/fd/{}", binary.as_raw_fd())
 }
 
-async fn check_binary(
-    binary: &File,
-    kind: NodeKind,
-    config_path: &Path,
-    settings: &FixedSettings,
-) -> Result<()> {
-    let mut command = tokio::process::Command::new(get_descriptor_path(binary));
-    command
-        .args(["check-handover", "--log-level=error"])
-        .args([HANDOVER_VERSION.to_string(), kind.to_string()])
-        .arg(path::absolute(config_path)?)
-        .arg(serde_json::to_string(settings)?)
-        .stdin(Stdio::null())
-        .kill_on_drop(true);
-    let output = tokio::time::timeout(CHECK_TIMEOUT, command.output())
-        .await
-        .with_context(|| format!("it did not answer within {CHECK_TIMEOUT:?}"))??;
-    let message = String::from_utf8_lossy(&output.stderr);
-    let message = message.trim().trim_start_matches("error: ");
-    ensure!(
-        output.status.success() && output.stdout.trim_ascii() == CHECK_ANSWER.as_bytes(),
-        "it is no finchway that accepts the state and the configuration ({}): {message:?}",
-        output.status
-    );
-    Ok(())
-}
-
-fn execute_binary(binary: &File, state: RawFd, requester: RawFd) -> io::Error {
-    let mut arguments = env::args_os();
-    let mut command = Command::new(get_descriptor_path(binary));
-    command
-        .arg0(arguments.next().unwrap_or_default())
-        .args(arguments)
-        .env(HANDOVER_VARIABLE, format!("{state},{requester}"));
-    // A reload would end the new program until it has its handler.
-    let hangup = SigSet::from(Signal::SIGHUP);
-    let _ = hangup.thread_block();
-    let error = call_with_inheritable(&[requester], || command.exec());
-    let _ = hangup.thread_unblock();
-    error
-}
-
-/// The new program's side of an upgrade.
-pub struct Takeover {
-    pub state: InheritedState,
-    pub requester: Requester,
-}
-
-pub struct Requester(UnixStream);
-
-impl Takeover {
-    /// Returns `None` at an ordinary start. Call it on the main thread, once SIGHUP has its handler.
-    pub fn receive_state() -> Result<Option<Self>> {
-        let Ok(value) = env::var(HANDOVER_VARIABLE) else {
-            return Ok(None);
-        };
-        SigSet::from(Signal::SIGHUP).thread_unblock()?;
-        // The kernel has named the process after the descriptor's number.
-        let name = CString::new(
-            env::current_exe()?
-                .file_name()
-                .unwrap_or_default()
-                .as_bytes(),
-        )?;
-        rustix::thread::set_name(&name)?;
-        let receive = || {
-            let (state, requester) = value.split_once(',').context("expected two descriptors")?;
-            let requester = Requester(adopt_descriptor(requester.parse()?)?);
-            let state = InheritedState::read_from(adopt_descriptor::<OwnedFd>(state.parse()?)?)?;
-            anyhow::Ok(Some(Self { state, requester }))
-        };
-        receive().with_context(|| format!("cannot take over from {HANDOVER_VARIABLE}={value}"))
-    }
-}
-
-impl Requester {
-    pub fn report_success(self) {
-        send_result(self.0, &UpgradeResult::Version(VERSION.to_owned()));
-    }
+fn to_c_strings(strings: impl Iterator<Item = OsString>) -> io::Result<Vec<CString>> {
+    strings
+        .map(|string| Ok(CString::new(string.into_vec())?))
+        .collect()
 }
 
 /// The command may have been interrupted.

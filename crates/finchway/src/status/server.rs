@@ -53,46 +53,39 @@ pub enum Response {
     Session(Box<dyn FnOnce(UnixStream) + Send>),
 }
 
-/// Dropping the server removes its socket file.
-pub struct StatusServer {
-    data_directory: Arc<DataDirectory>,
-}
+pub struct StatusServer;
 
 impl StatusServer {
-    pub fn start<F: Future<Output = Response> + Send + 'static>(
-        data_directory: Arc<DataDirectory>,
-        reserve: Arc<DescriptorReserve>,
-        handle_request: impl Fn(Request) -> F + Send + Sync + 'static,
-    ) -> Result<Self> {
-        let server = Self { data_directory };
-        let path = server.get_socket_path();
+    pub fn bind_socket(data_directory: &DataDirectory) -> Result<UnixListener> {
+        let path = data_directory.get_path();
         // This process holds the directory's lock, so an existing socket is a dead daemon's.
-        let _ = fs::remove_file(&path);
-        let _ = fs::remove_file(path.with_file_name(INODE_RESERVE_FILE_NAME));
-        let listener = call_with_socket_path(server.data_directory.get_path(), bind_private_socket)
-            .with_context(|| format!("cannot create status socket {}", path.display()))?;
-        tokio::spawn(accept_connections(
-            listener,
-            reserve,
-            Arc::new(move |request| tokio::spawn(handle_request(request))),
-        ));
-        Ok(server)
+        Self::remove_socket(data_directory);
+        let _ = fs::remove_file(path.join(INODE_RESERVE_FILE_NAME));
+        call_with_socket_path(path, bind_private_socket).with_context(|| {
+            format!(
+                "cannot create status socket {}",
+                path.join(SOCKET_FILE_NAME).display()
+            )
+        })
     }
 
-    /// Keeps the socket's inode for the next [`Self::start`]. It is free only once the runtime has
-    /// dropped the listener.
+    pub async fn serve_requests<F: Future<Output = Response> + Send + 'static>(
+        listener: &UnixListener,
+        reserve: Arc<DescriptorReserve>,
+        handle_request: impl Fn(Request) -> F + Send + Sync + 'static,
+    ) {
+        let handler = Arc::new(move |request| tokio::spawn(handle_request(request)));
+        accept_connections(listener, reserve, handler).await;
+    }
+
+    /// Keeps the socket's inode for the next [`Self::bind_socket`]. It is free only once the runtime
+    /// has dropped the listener.
     pub fn reserve_inode(data_directory: &DataDirectory) {
         let _ = data_directory.create_empty_file(INODE_RESERVE_FILE_NAME);
     }
 
-    fn get_socket_path(&self) -> PathBuf {
-        self.data_directory.get_path().join(SOCKET_FILE_NAME)
-    }
-}
-
-impl Drop for StatusServer {
-    fn drop(&mut self) {
-        let _ = fs::remove_file(self.get_socket_path());
+    pub fn remove_socket(data_directory: &DataDirectory) {
+        let _ = fs::remove_file(data_directory.get_path().join(SOCKET_FILE_NAME));
     }
 }
 
@@ -107,7 +100,7 @@ fn bind_private_socket(path: PathBuf) -> io::Result<UnixListener> {
 type Handler = Arc<dyn Fn(Request) -> JoinHandle<Response> + Send + Sync>;
 
 async fn accept_connections(
-    listener: UnixListener,
+    listener: &UnixListener,
     reserve: Arc<DescriptorReserve>,
     handler: Handler,
 ) {
@@ -119,7 +112,7 @@ async fn accept_connections(
         if result.is_err() || connections.len() >= MAX_CONNECTIONS {
             // Connections that have sent a request finish in the meantime.
             time::sleep(ACCEPT_RETRY_INTERVAL).await;
-            let keeps_newest = result.is_err() && !has_waiting_connection(&listener);
+            let keeps_newest = result.is_err() && !has_waiting_connection(listener);
             let evicted_count = connections.len().saturating_sub(keeps_newest.into());
             for connection in connections.drain(..evicted_count) {
                 connection.abort();

@@ -3,17 +3,19 @@
 
 use std::{
     fs::File,
-    io::{self, Write},
+    io::{self, ErrorKind, Write},
     os::{
         fd::AsRawFd,
         unix::{fs::MetadataExt, net::UnixStream},
     },
     path::{self, Path, PathBuf},
+    thread,
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use finchway_directory::hidden::{KeyAssignment, ServiceName};
+use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::StatusReport;
@@ -21,6 +23,9 @@ use crate::config::{ServiceEntry, read_data_directory};
 
 pub const SOCKET_FILE_NAME: &str = "status.sock";
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Each upgrade can end one attempt, and one from release 0.4.0 also replaces the socket.
+const MAX_ATTEMPT_COUNT: usize = 50;
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -73,35 +78,69 @@ pub fn connect_to_daemon(data_directory: &Path) -> io::Result<UnixStream> {
 
 /// Returns the response as the daemon wrote it.
 pub fn send_request(data_directory: &Path, request: Request) -> Result<String> {
-    let stream = open_session(data_directory, request)?;
-    let result = stream.set_read_timeout(Some(TRANSFER_TIMEOUT));
-    (result.and_then(|()| io::read_to_string(stream)))
-        .map_err(|cause| explain_error(data_directory, cause))
+    send_request_within(data_directory, request, TRANSFER_TIMEOUT)
+}
+
+/// Like [`send_request`]. An upgrade closes the connections that have no response yet, so the request
+/// is repeated while the same process listens. The response is empty if the daemon never gives one.
+pub fn send_request_within(
+    data_directory: &Path,
+    request: Request,
+    timeout: Duration,
+) -> Result<String> {
+    let explain = |cause| explain_error(data_directory, cause, timeout);
+    let get_pid = |stream: &UnixStream| getsockopt(stream, PeerCredentials).map(|peer| peer.pid());
+    let exchange = |stream: UnixStream| {
+        write_request(&stream, &request)?;
+        stream.set_read_timeout(Some(timeout))?;
+        io::read_to_string(stream)
+    };
+    let mut connection = Some(connect_to_daemon(data_directory).map_err(explain)?);
+    let pid = connection.as_ref().map(get_pid);
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        match connection.map(exchange) {
+            Some(Ok(response)) if !response.is_empty() => return Ok(response),
+            Some(Err(cause))
+                if !matches!(
+                    cause.kind(),
+                    ErrorKind::BrokenPipe | ErrorKind::ConnectionReset
+                ) =>
+            {
+                return Err(explain(cause));
+            }
+            _ => thread::sleep(RETRY_INTERVAL),
+        }
+        connection =
+            (connect_to_daemon(data_directory).ok()).filter(|stream| Some(get_pid(stream)) == pid);
+    }
+    Ok(String::new())
 }
 
 /// Returns the connection on which the daemon answers `request`.
 pub fn open_session(data_directory: &Path, request: Request) -> Result<UnixStream> {
-    let result = connect_to_daemon(data_directory).and_then(|mut stream| {
-        stream.write_all((serde_json::to_string(&request)? + "\n").as_bytes())?;
-        Ok(stream)
-    });
-    result.map_err(|cause| explain_error(data_directory, cause))
+    connect_to_daemon(data_directory)
+        .and_then(|stream| write_request(&stream, &request).map(|()| stream))
+        .map_err(|cause| explain_error(data_directory, cause, TRANSFER_TIMEOUT))
 }
 
-fn explain_error(data_directory: &Path, cause: io::Error) -> anyhow::Error {
+fn write_request(mut stream: &UnixStream, request: &Request) -> io::Result<()> {
+    stream.write_all((serde_json::to_string(request)? + "\n").as_bytes())
+}
+
+fn explain_error(data_directory: &Path, cause: io::Error, timeout: Duration) -> anyhow::Error {
     let directory = data_directory.display();
     match cause.kind() {
-        io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused => {
+        ErrorKind::NotFound | ErrorKind::ConnectionRefused => {
             anyhow!(
                 "no daemon is running with data_directory {directory}; a change of that key \
                  requires a restart"
             )
         }
-        io::ErrorKind::PermissionDenied => {
+        ErrorKind::PermissionDenied => {
             anyhow!("cannot access {directory}; run this command as the daemon's user or as root")
         }
-        io::ErrorKind::WouldBlock => {
-            anyhow!("the daemon in {directory} did not answer within {TRANSFER_TIMEOUT:?}")
+        ErrorKind::WouldBlock => {
+            anyhow!("the daemon in {directory} did not answer within {timeout:?}")
         }
         _ => anyhow!("cannot read the status socket in {directory}: {cause}"),
     }
@@ -131,7 +170,12 @@ pub fn request_reload(config_path: &Path) -> Result<()> {
 }
 
 pub fn fetch_response<T: DeserializeOwned>(data_directory: &Path, request: Request) -> Result<T> {
-    serde_json::from_str(&send_request(data_directory, request)?)
+    let response = send_request(data_directory, request)?;
+    ensure!(
+        !response.is_empty(),
+        "the daemon gave no response; either it has ended, or it is another version"
+    );
+    serde_json::from_str(&response)
         .context("cannot parse the daemon's report; restart the daemon if it is another version")
 }
 

@@ -8,22 +8,6 @@ use rustix::process::Signal;
 
 use crate::support::*;
 
-/// A daemon under `strace`, which would hold its stalled thread even after SIGKILL.
-struct TracedProcess(BackgroundProcess);
-
-impl Drop for TracedProcess {
-    fn drop(&mut self) {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.0.get_pid()));
-        let status = status.unwrap_or_default();
-        let tracer_pid = status
-            .lines()
-            .find_map(|line| line.strip_prefix("TracerPid:")?.trim().parse().ok());
-        if let Some(pid @ 1..) = tracer_pid {
-            send_signal(pid, Signal::KILL);
-        }
-    }
-}
-
 /// Starts the node so that each `fsync` takes 1,000 s.
 fn start_on_stalled_disk(kind: &str, node: &ManifestEntry) -> TracedProcess {
     let wrapper = "strace -D -f -qq --seccomp-bpf -e trace=fsync \

@@ -1,5 +1,8 @@
 //! `finchway upgrade` replaces the program of an exit or endpoint, and breaks no stream.
 
+mod faults;
+mod package;
+
 use std::{
     collections::HashSet,
     fs,
@@ -15,7 +18,6 @@ use std::{
 };
 
 use finchway_testnet::up::ManifestEntry;
-use rustix::process::Signal;
 
 use crate::support::*;
 
@@ -330,33 +332,6 @@ fn rejected_upgrade_leaves_the_old_program_running() {
     );
     assert_echoes(&stream, b"still open");
     assert!(!read_log(exit).contains("took over"));
-}
-
-#[test]
-fn failure_during_or_after_an_upgrade_resets_both_ends() {
-    for fails_to_start in [true, false] {
-        let testnet = Testnet::start_minimal();
-        let (exit, (address, connections)) = (testnet.get_node("exit0"), start_accepting_server());
-        let stream = testnet.open_stream(address);
-        let server_stream = connections.recv().unwrap();
-        wait_for_monitor_connection(exit);
-        if fails_to_start {
-            fs::write(exit.config.with_file_name("data/identity.key"), "damaged").unwrap();
-            assert_contains(
-                &create_upgrade_command(exit).read_error(1),
-                "gave no result",
-            );
-        } else {
-            upgrade_node(exit);
-            send_signal(exit.pid, Signal::KILL);
-        }
-        for stream in [stream, server_stream] {
-            assert_eq!(
-                read_until_end(stream),
-                (vec![], Err(ErrorKind::ConnectionReset))
-            );
-        }
-    }
 }
 
 #[test]

@@ -170,6 +170,22 @@ impl BackgroundProcess {
     }
 }
 
+/// A daemon under `strace`, which would hold its stalled thread even after SIGKILL.
+pub struct TracedProcess(pub BackgroundProcess);
+
+impl Drop for TracedProcess {
+    fn drop(&mut self) {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.0.get_pid()));
+        let status = status.unwrap_or_default();
+        let tracer_pid = status
+            .lines()
+            .find_map(|line| line.strip_prefix("TracerPid:")?.trim().parse().ok());
+        if let Some(pid @ 1..) = tracer_pid {
+            send_signal(pid, Signal::KILL);
+        }
+    }
+}
+
 impl Drop for BackgroundProcess {
     fn drop(&mut self) {
         let _ = self.child.kill();

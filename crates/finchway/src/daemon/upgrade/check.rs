@@ -1,0 +1,161 @@
+//! The new program's check, which runs in a child process while the old one still serves.
+
+use std::{
+    fs::File,
+    io,
+    net::TcpListener,
+    path::{self, Path, PathBuf},
+    process::Stdio,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use finchway_config::{ConfigSnapshot, NodeKind};
+use finchway_protocol::identity::Identity;
+use finchway_relay::{Endpoint, Relay};
+use finchway_storage::{DataDirectory, load_identity_key};
+use finchway_transport::handover::{HANDOVER_VERSION, InheritedState, READABLE_VERSIONS};
+use futures_util::FutureExt;
+use prometheus_client::registry::Registry;
+use serde::Deserialize;
+use socket2::{Domain, Socket, Type};
+
+use super::{describe_unsupported_kind, get_descriptor_path};
+use crate::{
+    config::{Config, FixedSettings},
+    daemon::{Daemon, Settings, VERSION, create_runtime, select_worker_threads},
+    process::use_global_futex_table,
+    status::{Request, fetch_response},
+};
+
+/// Starts the output of `check-handover`. Any other program may exit with status 0 too.
+const CHECK_ANSWER: &str = "finchway can take over";
+const CHECK_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Earlier releases run this command, so it must keep its form.
+#[derive(Args, Debug)]
+pub struct CheckHandoverArguments {
+    handover_version: u32,
+    kind: NodeKind,
+    config_path: PathBuf,
+    /// The running daemon's [`FixedSettings`], as JSON.
+    fixed_settings: String,
+}
+
+/// Runs in the old program. Returns the new one's [`ConfigSnapshot`], which only that reads.
+pub async fn check_binary(
+    binary: &File,
+    kind: NodeKind,
+    config_path: &Path,
+    settings: &FixedSettings,
+) -> Result<String> {
+    let mut command = tokio::process::Command::new(get_descriptor_path(binary));
+    command
+        .args(["check-handover", "--log-level=error"])
+        .args([HANDOVER_VERSION.to_string(), kind.to_string()])
+        .arg(path::absolute(config_path)?)
+        .arg(serde_json::to_string(settings)?)
+        .stdin(Stdio::null())
+        .kill_on_drop(true);
+    let output = tokio::time::timeout(CHECK_TIMEOUT, command.output())
+        .await
+        .with_context(|| format!("it did not answer within {CHECK_TIMEOUT:?}"))??;
+    let [answer, message] =
+        [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    match answer.strip_prefix(CHECK_ANSWER) {
+        Some(snapshot) if output.status.success() => Ok(snapshot.to_owned()),
+        _ => bail!(
+            "it is no finchway that accepts the state and the configuration ({}): {:?}",
+            output.status,
+            message.trim().trim_start_matches("error: ")
+        ),
+    }
+}
+
+/// Runs in the new program. Returns [`CHECK_ANSWER`], and from version 2 on the [`ConfigSnapshot`].
+pub fn check_handover(arguments: CheckHandoverArguments) -> Result<String> {
+    let version = arguments.handover_version;
+    ensure!(
+        READABLE_VERSIONS.contains(&version),
+        "finchway {VERSION} reads versions {READABLE_VERSIONS:?} of the streams' state, not {version}; \
+         restart the daemon instead"
+    );
+    use_global_futex_table();
+    let snapshot = match arguments.kind {
+        NodeKind::Relay => run_dry_start::<Relay>(&arguments, |settings| settings.listen.len())?,
+        NodeKind::Endpoint => {
+            run_dry_start::<Endpoint>(&arguments, |settings| settings.listen.len())?
+        }
+        kind => bail!(describe_unsupported_kind(kind)),
+    };
+    Ok(match version {
+        1 => CHECK_ANSWER.to_owned(),
+        _ => format!("{CHECK_ANSWER}\n{}", serde_json::to_string(&snapshot)?),
+    })
+}
+
+/// Runs the real start, so that whatever would fail after `execve` fails here. It binds no address,
+/// writes no state and runs none of the daemon's tasks.
+fn run_dry_start<D: Daemon>(
+    arguments: &CheckHandoverArguments,
+    count_listeners: impl FnOnce(&Settings<D>) -> usize,
+) -> Result<ConfigSnapshot> {
+    let running_settings = serde_json::from_str(&arguments.fixed_settings)?;
+    let mut snapshot = ConfigSnapshot::default();
+    let (config, mut settings) = snapshot.call_with_files(|| {
+        Config::<D::Config>::check_takeover(&arguments.config_path, &running_settings)
+    })?;
+    let path = &config.common.data_directory;
+    let RunningDaemon { identity, details } = fetch_response(path, Request::Status)?;
+    ensure!(
+        load_identity_key(path)?.is_some_and(|key| key.get_identity() == identity),
+        "{path:?} no longer has the key of the running daemon's identity {identity}"
+    );
+    let (Details::Relay { data_path } | Details::Endpoint { data_path }) = details;
+    let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
+    let create_placeholders = |count| -> Result<Vec<TcpListener>> {
+        let sockets = (0..count).map(|_| socket.try_clone().map(Socket::into));
+        (sockets.collect::<io::Result<_>>()).context("cannot open the inherited descriptors")
+    };
+    let _stream_descriptors = create_placeholders(data_path.stream_count)?;
+    let inherited = InheritedState {
+        listeners: create_placeholders(count_listeners(&settings))?,
+        ..InheritedState::default()
+    };
+    let _control_threads = create_runtime(select_worker_threads::<D>(&config, &mut settings))?;
+    // Nothing drives this runtime.
+    let runtime = create_runtime(1)?;
+    let _context = runtime.enter();
+    let data_directory = Arc::new(DataDirectory::open_for_dry_run(path));
+    D::take_over(
+        settings,
+        data_directory,
+        &mut Registry::default(),
+        inherited,
+    )
+    .now_or_never()
+    .expect("a takeover waits for no task")?;
+    Ok(snapshot)
+}
+
+/// The part of a status report that every release has.
+#[derive(Deserialize)]
+struct RunningDaemon {
+    identity: Identity,
+    #[serde(flatten)]
+    details: Details,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Details {
+    Relay { data_path: StreamCount },
+    Endpoint { data_path: StreamCount },
+}
+
+#[derive(Deserialize)]
+struct StreamCount {
+    stream_count: usize,
+}

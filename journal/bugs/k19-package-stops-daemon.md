@@ -1,0 +1,10 @@
+# K19: the package stopped a daemon that its new program could not replace
+
+**Found by** the record J33, and confirmed by an independent model's test. With a key that the new program rejects, `postinst` printed nothing, reset all streams and left the relay down.
+
+**Cause.** It discarded the error of `finchway upgrade`, and restarted the unit after any failure. Clients and authorities were restarted unchecked.
+
+**Fix.** A relay or endpoint of 0.4.0 or later is only ever upgraded. Checking the configuration and then restarting was not enough: a stalled disk or a concurrent command would still have cost the streams.
+Any other running daemon is restarted only if the new program accepts its configuration, as the daemon's user. A failure prints its cause, and stops nothing.
+
+**Test.** `upgrades::package::package_replaces_only_the_daemons_that_the_new_program_accepts`, with mocks of the systemd commands.

@@ -1,0 +1,9 @@
+# K23: an upgrade through a changed symbolic link ran the old file
+
+**Found by** an independent model's test of the operator's tools.
+
+**Cause.** The default path came from `/proc/self/exe`, which resolves links.
+
+**Fix.** The daemon keeps the path that it was executed by (`AT_EXECFN`), and passes the path of each upgrade on. After an upgrade from 0.4.0 only the resolved path of the new file is known.
+
+**Test.** `upgrades::faults::upgrade_follows_the_symbolic_link_by_which_the_daemon_was_started`.
