@@ -31,6 +31,8 @@ mod network;
 mod node;
 mod peer;
 #[cfg(test)]
+mod short_read_tests;
+#[cfg(test)]
 mod stream_tests;
 #[cfg(test)]
 mod teardown_tests;

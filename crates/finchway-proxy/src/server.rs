@@ -31,6 +31,10 @@ pub async fn serve_proxy<F: Future<Output = io::Result<()>> + Send + 'static>(
         slots,
         Box::new(move |socket, request| Box::pin(serve_stream(socket, request))),
     ));
+    // Connections inherit this. Without it, Linux drops an urgent byte that precedes the stream's start.
+    if let Err(error) = socket2::SockRef::from(&listener).set_out_of_band_inline(true) {
+        tracing::warn!("cannot set SO_OOBINLINE on a proxy's listener: {error}");
+    }
     loop {
         let (socket, _) = accept_connection(&listener).await;
         let connection = serve_connection(router.clone(), socket, router.reserve_slot().await);

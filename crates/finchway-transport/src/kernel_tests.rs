@@ -1,5 +1,7 @@
 //! The data path's assumptions about Linux, checked on loopback sockets.
 
+mod socket_contract;
+
 use std::{
     io::{IoSlice, Read, Write},
     net::{TcpListener, TcpStream},

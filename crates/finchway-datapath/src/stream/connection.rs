@@ -105,8 +105,9 @@ impl Connection {
     pub fn finish_reads(&mut self) {
         // Peeked bytes have been passed on, but would turn a close into a reset.
         self.input.end_retention();
-        if let length @ 1.. = self.input.compute_read_length(0) {
-            let _ = (self.input).read_bytes(&*self.io, &mut vec![0; length], false);
+        while let length @ 1.. = self.input.compute_read_length(0)
+            && let Ok(Some(_)) = (self.input).read_bytes(&*self.io, &mut vec![0; length], false)
+        {
         }
         self.is_read_finished = true;
     }
@@ -259,8 +260,14 @@ impl Connection {
         buffer: &mut [u8],
         is_peek: bool,
     ) -> bool {
+        if (self.io.get_socket()).is_some_and(|socket| socket.is_changing_window()) {
+            return false;
+        }
         match allow_would_block(self.input.read_bytes(&*self.io, buffer, is_peek)) {
-            Ok(None) => self.is_read_finished = self.has_failed(),
+            // With a pending signal, Linux returns this at an urgent mark too.
+            Ok(None) => {
+                self.is_read_finished = self.has_failed() && self.input.get_pending_bytes() == 0
+            }
             Ok(Some(None)) => {
                 self.is_read_finished = true;
                 if self.output_state != OutputState::FailedWithTruncatedInput {

@@ -87,6 +87,13 @@ impl Application {
             - socket.count_unacknowledged_bytes().unwrap()
     }
 
+    /// Returns the index of the application's wire, and the side of it that the engine has.
+    #[cfg(test)]
+    pub fn locate_peer(&self) -> (usize, usize) {
+        let descriptor = self.socket.as_ref().unwrap().get_descriptor() as usize;
+        (descriptor / 2, 1 - descriptor % 2)
+    }
+
     #[cfg(test)]
     pub fn end_output_at(&mut self, length: usize) {
         self.output.truncate(length);

@@ -47,6 +47,9 @@ struct End {
     capacity: usize,
     unacknowledged: VecDeque<u8>,
     unread: VecDeque<u8>,
+    read_offset: usize,
+    /// A read or a peek ends at each multiple of this stream offset, as at an urgent mark.
+    mark_interval: Option<usize>,
     acknowledged_bytes: u64,
     has_sent_end: bool,
     has_received_end: bool,
@@ -65,6 +68,7 @@ struct End {
     receive_buffer_size: Option<usize>,
     can_withdraw_window: bool,
     has_changed_window: bool,
+    is_lent: bool,
     queue_delay: Duration,
 }
 
@@ -159,6 +163,19 @@ impl Wire {
     }
 
     #[cfg(test)]
+    pub fn set_mark_interval(&self, side: usize, interval: usize) {
+        self.0.lock()[side].mark_interval = Some(interval);
+    }
+
+    /// Starts or ends a change of the window, during which `side` is lent.
+    #[cfg(test)]
+    pub fn set_lent(&self, side: usize, is_lent: bool) {
+        let end = &mut self.0.lock()[side];
+        end.is_lent = is_lent;
+        end.has_event |= !is_lent;
+    }
+
+    #[cfg(test)]
     pub fn set_capacity(&self, capacity: usize) {
         self.0
             .lock()
@@ -230,6 +247,31 @@ impl MemorySocket {
         let [end, peer] = ends.get_disjoint_mut([side, 1 - side]).unwrap();
         access(end, peer)
     }
+
+    fn receive_bytes(&self, buffer: &mut [u8], is_peek: bool) -> io::Result<usize> {
+        self.access_end(|end, _| {
+            if end.is_lent {
+                return Err(ErrorKind::WouldBlock.into());
+            }
+            let interval = end.mark_interval.unwrap_or(usize::MAX);
+            let byte_count =
+                (buffer.len().min(end.unread.len())).min(interval - end.read_offset % interval);
+            if is_peek {
+                buffer[..byte_count].copy_from_slice(&end.unread.make_contiguous()[..byte_count]);
+            } else {
+                end.unread.read_exact(&mut buffer[..byte_count])?;
+                end.read_offset += byte_count;
+            }
+            if byte_count > 0 || end.has_received_end {
+                return Ok(byte_count);
+            }
+            // Only one call reports a reset. Later reads return an end of file.
+            match end.error.take() {
+                None if end.is_reset => Ok(0),
+                error => Err(error.unwrap_or(ErrorKind::WouldBlock).into()),
+            }
+        })
+    }
 }
 
 impl SocketIo for MemorySocket {
@@ -244,26 +286,18 @@ impl SocketIo for MemorySocket {
     }
 
     fn read(&self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.access_end(|end, _| {
-            let byte_count = buffer.len().min(end.unread.len());
-            end.unread.read_exact(&mut buffer[..byte_count])?;
-            if byte_count > 0 || end.has_received_end {
-                return Ok(byte_count);
-            }
-            // Only one call reports a reset. Later reads return an end of file.
-            match end.error.take() {
-                None if end.is_reset => Ok(0),
-                error => Err(error.unwrap_or(ErrorKind::WouldBlock).into()),
-            }
-        })
+        self.receive_bytes(buffer, false)
     }
 
     fn peek(&self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.access_end(|end, _| (&*end.unread.make_contiguous()).read(buffer))
+        self.receive_bytes(buffer, true)
     }
 
     fn write(&self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
         self.access_end(|end, _| {
+            if end.is_lent {
+                return Err(ErrorKind::WouldBlock.into());
+            }
             if end.is_reset || end.has_sent_end {
                 return Err(end.error.take().unwrap_or(ErrorKind::BrokenPipe).into());
             }
@@ -292,7 +326,7 @@ impl SocketIo for MemorySocket {
     }
 
     fn is_connected(&self) -> bool {
-        self.access_end(|end, _| !end.is_reset)
+        self.access_end(|end, _| end.is_lent || !end.is_reset)
     }
 
     fn set_option(&self, option: SocketOption) -> io::Result<()> {
@@ -354,6 +388,10 @@ impl SocketIo for MemorySocket {
 
     fn start_window_restoration(&self, window_bytes: usize) -> bool {
         self.start_window_withdrawal(window_bytes)
+    }
+
+    fn is_changing_window(&self) -> bool {
+        self.access_end(|end, _| end.is_lent)
     }
 
     fn has_changed_window(&self) -> bool {

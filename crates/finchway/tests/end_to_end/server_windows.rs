@@ -138,6 +138,64 @@ fn surge_of_requests_keeps_every_window_without_the_privilege() {
     run_in_namespaces(|| assert_eq!(count_withdrawn_windows(false), 0));
 }
 
+/// Sends [`PAYLOAD`] up to `length` in parts of varying size, each of which ends with an urgent byte.
+fn send_urgent_parts(socket: &TcpStream, length: usize) {
+    let mut offset = 0;
+    for part_bytes in [1, 1, 700, 30_000, 1, 1448, 9000].into_iter().cycle() {
+        let part = &PAYLOAD[offset..length.min(offset + part_bytes)];
+        if part.is_empty() {
+            return;
+        }
+        offset += SockRef::from(socket).send_out_of_band(part).unwrap();
+    }
+}
+
+/// The downloads fill the exit's line and so its buffers. Every second one ends with a reset.
+fn check_urgent_downloads(has_privilege: bool) {
+    const DOWNLOAD_BYTES: usize = 200_000;
+
+    let fixture = Fixture::start(has_privilege, 0);
+    let address = start_tcp_server_on(SERVER_ADDRESS, |mut socket| {
+        let mut is_reset = [0];
+        socket.read_exact(&mut is_reset).unwrap();
+        send_urgent_parts(&socket, DOWNLOAD_BYTES);
+        if is_reset == [1] {
+            reset_after_delivery(socket);
+        }
+    });
+    let streams = [(); 30].map(|()| fixture.testnet.open_stream(address));
+    thread::scope(|scope| {
+        for (mut stream, is_reset) in streams.into_iter().zip([false, true].repeat(15)) {
+            scope.spawn(move || {
+                stream.write_all(&[is_reset.into()]).unwrap();
+                let (bytes, ending) = read_until_end(stream);
+                assert_eq!((bytes.len(), ending.is_err()), (DOWNLOAD_BYTES, is_reset));
+                assert!(bytes == PAYLOAD[..DOWNLOAD_BYTES], "wrong bytes");
+            });
+        }
+    });
+}
+
+#[test]
+fn downloads_with_urgent_bytes_keep_their_data_and_ending_with_the_privilege() {
+    run_in_namespaces(|| check_urgent_downloads(true));
+}
+
+#[test]
+fn downloads_with_urgent_bytes_keep_their_data_and_ending_without_the_privilege() {
+    run_in_namespaces(|| check_urgent_downloads(false));
+}
+
+/// The request's last byte stands for any that arrives before a worker has the socket.
+#[test]
+fn the_proxy_reads_urgent_bytes_from_the_start_of_a_connection() {
+    let (address, testnet) = (start_echo_server(), Testnet::start_minimal());
+    let stream = testnet.connect_to_proxy();
+    let head = format!("CONNECT {address} HTTP/1.1\r\n\r\n");
+    (SockRef::from(&stream).send_out_of_band(head.as_bytes())).unwrap();
+    assert_contains(&read_http_head(&stream).unwrap(), " 200 ");
+}
+
 /// Fills the window of a socket that is not read, with an ACK for each segment. Returns the right edge of
 /// the window after each ACK.
 async fn record_right_edges(window: InitialWindow) -> Vec<u64> {
