@@ -13,7 +13,9 @@ mod mounts;
 mod netlink;
 mod network;
 mod program;
+mod replacements;
 mod resolver;
+mod socket_access;
 
 use std::{
     ffi::OsString,
@@ -33,20 +35,18 @@ use finchway_proxy::{Handover, HandoverKind};
 use finchway_transport::{datagram::MAX_DATAGRAM_BYTES, listener::register_descriptor};
 use parking_lot::Mutex;
 use socket2::SockRef;
-use tokio::{io::unix::AsyncFd, net::UdpSocket, runtime, time};
+use tokio::{io::unix::AsyncFd, runtime, time};
 
 use self::{
     client_channel::ClientChannel,
     datagram_sockets::DatagramSockets,
     datagrams::FlowTable,
-    mounts::Masks,
     program::Program,
+    replacements::Replacements,
     resolver::{NameTable, serve_queries},
+    socket_access::SocketGuard,
 };
 use crate::status::ClientSelector;
-
-/// How long a socket or a `resolv.conf` that the host creates during a run can stay visible.
-const MASK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// How long the exit waits for pending opens, to report their failures. A program that has succeeded
 /// may have sent data without awaiting an answer. One that has failed may have been interrupted.
@@ -66,6 +66,9 @@ pub struct RunArguments {
     /// Keep this Unix socket of the host reachable, such as /tmp/.X11-unix/X0. Repeatable
     #[arg(long, value_name = "PATH")]
     allow_socket: Vec<PathBuf>,
+    /// Let the program mount file systems in its own namespaces, as bubblewrap and Flatpak do
+    #[arg(long)]
+    allow_mounts: bool,
     /// The program and its arguments
     #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
     #[arg(value_hint = ValueHint::CommandWithArguments)]
@@ -88,8 +91,13 @@ pub fn run_program(arguments: RunArguments) -> Result<ExitCode> {
     let _context = runtime.enter();
     let client = ClientChannel::connect(&data_directory)?;
     program::enter_namespaces()?;
-    let masks = mounts::hide_host_services(&data_directory, &arguments.allow_socket)?;
-    let (program, sockets) = Program::start(arguments.command, network::create_network)?;
+    let (replacements, allowed_sockets) =
+        mounts::hide_host_files(&data_directory, &arguments.allow_socket)?;
+    let socket_guard = SocketGuard::prepare(allowed_sockets, arguments.allow_mounts)?;
+    let (program, sockets) = Program::start(arguments.command, || {
+        let sockets = network::create_network()?;
+        socket_guard.restrict_thread().map(|()| sockets)
+    })?;
     let names = Mutex::default();
     let mut forwarder = Forwarder {
         listeners: (sockets.listeners.into_iter().map(register_descriptor))
@@ -104,17 +112,18 @@ pub fn run_program(arguments: RunArguments) -> Result<ExitCode> {
             .collect::<io::Result<_>>()?,
         flows: FlowTable::default(),
         names: &names,
+        replacements: &replacements,
         private_names: arguments.allow_name,
         client,
         pending_handover: None,
     };
-    let resolver_socket = UdpSocket::from_std(sockets.resolver)?;
     // An error ends this process, and so the program.
     runtime.block_on(async {
         let exit_status = tokio::select! {
             result = forwarder.forward_until_exit(program) => result?,
-            Err(error) = serve_queries(&resolver_socket, &names) => Err(error)?,
-            Err(error) = update_masks(&masks) => Err(error)?,
+            Err(error) = serve_queries(sockets.resolver, &names, &replacements) => Err(error)?,
+            Err(error) = serve_queries(sockets.default_resolver, &names, &replacements) => Err(error)?,
+            Err(error) = replacements.follow_host_changes() => Err(error)?,
         };
         let report_timeout = match exit_status {
             0 => REPORT_TIMEOUT_AFTER_SUCCESS,
@@ -125,14 +134,6 @@ pub fn run_program(arguments: RunArguments) -> Result<ExitCode> {
     })
 }
 
-async fn update_masks(masks: &Masks) -> Result<()> {
-    loop {
-        time::sleep(MASK_INTERVAL).await;
-        masks.restore_replacements()?;
-        masks.mask_new_sockets()?;
-    }
-}
-
 /// Passes the program's connections and datagrams to the client.
 struct Forwarder<'a> {
     listeners: Vec<AsyncFd<OwnedFd>>,
@@ -140,6 +141,7 @@ struct Forwarder<'a> {
     datagram_listeners: Vec<(AsyncFd<OwnedFd>, Arc<DatagramSockets>)>,
     flows: FlowTable,
     names: &'a Mutex<NameTable>,
+    replacements: &'a Replacements,
     private_names: Vec<String>,
     client: ClientChannel,
     /// An accepted connection or a new flow that the client does not have yet.
@@ -247,8 +249,14 @@ impl Forwarder<'_> {
         Ok(true)
     }
 
-    /// Reports the failure if `destination` is a placeholder that no name has.
+    /// Reports the failure if `destination` is a placeholder that no name has, or the host's name server.
     fn create_handover(&mut self, kind: HandoverKind, destination: SocketAddr) -> Option<Handover> {
+        if self.replacements.is_host_name_server(destination) {
+            self.client.report_failure(format!(
+                "{destination}: refused, because the host's new resolv.conf names this server"
+            ));
+            return None;
+        }
         let Some(host) = self.names.lock().find_host(destination.ip()) else {
             self.client.report_failure(format!(
                 "{destination}: no name has this address; it may be from an earlier run"

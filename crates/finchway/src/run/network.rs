@@ -17,9 +17,11 @@ use super::{
     resolver::OWN_ADDRESSES,
 };
 
-/// Also the default of resolvers that find no `resolv.conf`.
-pub const RESOLVER_ADDRESS: Ipv4Addr = Ipv4Addr::LOCALHOST;
-const DNS_PORT: u16 = 53;
+/// The name server in the run's `resolv.conf`. It is no address that hosts use for theirs.
+pub const RESOLVER_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 198, 18, 1);
+/// That of resolvers that find no `resolv.conf`.
+pub const DEFAULT_RESOLVER_ADDRESS: Ipv4Addr = Ipv4Addr::LOCALHOST;
+pub const DNS_PORT: u16 = 53;
 
 /// Below the ports that the program can bind, so that it has all others. Unassigned by IANA.
 const LISTENER_PORT: u16 = 4;
@@ -34,6 +36,7 @@ pub struct NamespaceSockets {
     /// One per IP version.
     pub datagram_sockets: Vec<DatagramSockets>,
     pub resolver: UdpSocket,
+    pub default_resolver: UdpSocket,
 }
 
 /// Moves the calling thread into a new network namespace, and configures that.
@@ -63,12 +66,15 @@ pub fn create_network() -> Result<NamespaceSockets> {
             .push(sockets.context("cannot create the sockets for UDP; root needs CAP_NET_RAW")?);
         listeners.push(listener);
     }
-    let resolver = UdpSocket::bind((RESOLVER_ADDRESS, DNS_PORT))?;
-    resolver.set_nonblocking(true)?;
+    let bind_resolver = |address| {
+        let socket = UdpSocket::bind((address, DNS_PORT))?;
+        socket.set_nonblocking(true).map(|()| socket)
+    };
     Ok(NamespaceSockets {
         listeners,
         datagram_sockets,
-        resolver,
+        resolver: bind_resolver(RESOLVER_ADDRESS)?,
+        default_resolver: bind_resolver(DEFAULT_RESOLVER_ADDRESS)?,
     })
 }
 

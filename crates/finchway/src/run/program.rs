@@ -4,11 +4,12 @@ use std::{
     env,
     ffi::OsString,
     fs, io,
-    os::fd::AsFd,
+    os::fd::{AsFd, RawFd},
     os::unix::{
         fs::FileTypeExt,
         process::{CommandExt, ExitStatusExt},
     },
+    path::Path,
     process::{Child, Command},
     sync::mpsc,
     thread,
@@ -67,15 +68,23 @@ pub struct Program {
 /// A socket keeps its network namespace. Files and pipes stay open, as for `<(...)` in a shell.
 /// Call it before anything else is opened.
 pub fn close_inherited_sockets() -> io::Result<()> {
-    for entry in fs::read_dir("/proc/self/fd")? {
-        let entry = entry?;
-        if let Some(descriptor @ 3..) = entry
+    close_descriptors(|number, path| {
+        number > libc::STDERR_FILENO
+            && (path.metadata()).is_ok_and(|metadata| metadata.file_type().is_socket())
+    })
+}
+
+/// `should_close` gets each open descriptor's number, and its link in `/proc`.
+pub fn close_descriptors(should_close: impl Fn(RawFd, &Path) -> bool) -> io::Result<()> {
+    let paths = fs::read_dir("/proc/self/fd")?.map(|entry| Ok(entry?.path()));
+    for path in paths.collect::<io::Result<Vec<_>>>()? {
+        if let Some(number) = path
             .file_name()
-            .to_str()
-            .and_then(|name| name.parse::<i32>().ok())
-            && fs::metadata(entry.path())?.file_type().is_socket()
+            .and_then(|name| name.to_str()?.parse().ok())
+            && should_close(number, &path)
         {
-            nix::unistd::close(descriptor)?;
+            // The list includes its own descriptor, which is already closed.
+            let _ = nix::unistd::close(number);
         }
     }
     Ok(())
@@ -107,10 +116,10 @@ fn enter_user_namespace() -> io::Result<()> {
 }
 
 impl Program {
-    /// Calls `prepare` on a new thread, whose namespaces the program then inherits.
+    /// Calls `prepare` on a new thread, whose namespaces and restrictions the program then inherits.
     pub fn start<T: Send + 'static>(
         arguments: Vec<OsString>,
-        prepare: fn() -> Result<T>,
+        prepare: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<(Self, T)> {
         let signal_set = SigSet::from_iter(FORWARDED_SIGNALS.into_iter().chain([Signal::SIGCHLD]));
         let original_mask = signal_set.thread_swap_mask(SigmaskHow::SIG_BLOCK)?;

@@ -13,6 +13,8 @@ use hickory_proto::{
 use parking_lot::Mutex;
 use tokio::net::UdpSocket;
 
+use super::replacements::Replacements;
+
 /// 198.18.0.0/15, which RFC 2544 reserves, and as many unique local addresses.
 const FIRST_IPV4_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
 const FIRST_IPV6_ADDRESS: Ipv6Addr = Ipv6Addr::new(0xfd66, 0x696e, 0x6368, 0, 0, 0, 0, 0);
@@ -101,7 +103,7 @@ impl NameTable {
         )))
     }
 
-    fn create_response(&mut self, datagram: &[u8]) -> Option<Vec<u8>> {
+    fn create_response(&mut self, datagram: &[u8], is_refused: bool) -> Option<Vec<u8>> {
         let request = Message::from_vec(datagram).ok()?;
         let ([query], MessageType::Query) = (&request.queries[..], request.metadata.message_type)
         else {
@@ -110,7 +112,11 @@ impl NameTable {
         let mut response = Message::response(request.metadata.id, request.metadata.op_code);
         response.metadata.recursion_desired = request.metadata.recursion_desired;
         response.metadata.recursion_available = true;
-        match self.answer_query(query) {
+        let result = match is_refused {
+            true => Err(ResponseCode::Refused),
+            false => self.answer_query(query),
+        };
+        match result {
             Ok(record) => response.answers.extend(record),
             Err(code) => response.metadata.response_code = code,
         }
@@ -119,11 +125,17 @@ impl NameTable {
     }
 }
 
-pub async fn serve_queries(socket: &UdpSocket, names: &Mutex<NameTable>) -> io::Result<()> {
+pub async fn serve_queries(
+    socket: std::net::UdpSocket,
+    names: &Mutex<NameTable>,
+    replacements: &Replacements,
+) -> io::Result<()> {
+    let (address, socket) = (socket.local_addr()?, UdpSocket::from_std(socket)?);
     let mut buffer = [0; MAX_QUERY_BYTES];
     loop {
         let (length, sender) = socket.recv_from(&mut buffer).await?;
-        let response = names.lock().create_response(&buffer[..length]);
+        let is_refused = replacements.is_host_name_server(address);
+        let response = names.lock().create_response(&buffer[..length], is_refused);
         if let Some(response) = response {
             let _ = socket.send_to(&response, sender).await;
         }
@@ -139,7 +151,12 @@ mod tests {
     fn query_name(names: &mut NameTable, name: &str, kind: RecordType) -> Message {
         let mut request = Message::query();
         request.add_query(Query::query(Name::from_ascii(name).unwrap(), kind));
-        Message::from_vec(&names.create_response(&request.to_vec().unwrap()).unwrap()).unwrap()
+        Message::from_vec(
+            &names
+                .create_response(&request.to_vec().unwrap(), false)
+                .unwrap(),
+        )
+        .unwrap()
     }
 
     #[test]
@@ -163,7 +180,7 @@ mod tests {
                 .answers
                 .is_empty()
         );
-        assert_eq!(names.create_response(b"invalid"), None);
+        assert_eq!(names.create_response(b"invalid", false), None);
     }
 
     #[test]

@@ -13,11 +13,14 @@ use rustix::process::geteuid;
 
 use crate::support::*;
 
-fn connect_channel(testnet: &Testnet) -> HandoverConnection {
+pub fn find_data_directory(testnet: &Testnet) -> PathBuf {
     let config_path = &testnet.manifest.clients[0].config;
     let config = finchway_config::load_file::<toml::Table>(config_path).unwrap();
-    let path = PathBuf::from(config["data_directory"].as_str().unwrap());
-    let address = HandoverAddress::for_data_directory(&config_path.with_file_name("").join(path));
+    (config_path.parent().unwrap()).join(config["data_directory"].as_str().unwrap())
+}
+
+fn connect_channel(testnet: &Testnet) -> HandoverConnection {
+    let address = HandoverAddress::for_data_directory(&find_data_directory(testnet));
     HandoverConnection::connect(&address.unwrap(), &[geteuid().as_raw()]).unwrap()
 }
 

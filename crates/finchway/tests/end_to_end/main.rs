@@ -29,6 +29,7 @@ mod real_transfers;
 mod recipes;
 mod restricted_networks;
 mod run;
+mod run_isolation;
 mod server_windows;
 mod service_commands;
 mod signals;

@@ -31,7 +31,7 @@ pub fn create_run_command(client: &ManifestEntry, options: &[&str]) -> Command {
     command
 }
 
-fn create_script_command(testnet: &Testnet, options: &[&str], script: &str) -> Command {
+pub fn create_script_command(testnet: &Testnet, options: &[&str], script: &str) -> Command {
     let mut command = create_run_command(&testnet.manifest.clients[0], options);
     command
         .current_dir(&testnet.directory)

@@ -1,0 +1,193 @@
+//! `finchway run` keeps its program from the host's Unix sockets, hidden files and name servers.
+
+use std::{
+    fs,
+    net::UdpSocket,
+    os::unix::{fs::symlink, net::UnixDatagram},
+    thread,
+};
+
+use landlock::{AccessFs, CompatLevel, Compatible, Ruleset, RulesetAttr};
+use rustix::process::Signal;
+
+use crate::{
+    run::{Shell, create_script_command, start_routed_network},
+    support::*,
+};
+
+/// Select Landlock if the kernel has its rule, and the supervisor.
+const GUARD_OPTIONS: [&[&str]; 2] = [&[], &["--allow-mounts"]];
+
+const REACHED: &str = "reached\nstatus=0\n";
+const DENIED: &str = "Permission denied\nstatus=0\n";
+
+/// Its directory has the program `probe`.
+fn start_network_with_probe() -> Testnet {
+    let testnet = Testnet::start_minimal();
+    let source = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/end_to_end/unix_socket_probe.c"
+    );
+    let mut command = create_command("cc");
+    command.args(["-no-pie", "-pthread", source, "-o", "probe"]);
+    command.current_dir(&testnet.directory).read_output();
+    testnet
+}
+
+fn bind_host_socket(testnet: &Testnet, name: &str) {
+    let path = testnet.directory.path().join(name);
+    let _ = fs::remove_file(&path);
+    let socket = UnixDatagram::bind(path).unwrap();
+    thread::spawn(move || while socket.recv(&mut [0]).is_ok() {});
+}
+
+#[test]
+fn no_system_call_reaches_a_host_socket_unless_it_is_allowed() {
+    let testnet = start_network_with_probe();
+    let directory = testnet.directory.path().display();
+    bind_host_socket(&testnet, "allowed");
+    let mut methods = vec![
+        "connect", "sendto", "sendmsg", "sendmmsg", "io_uring", "race",
+    ];
+    methods.extend(["connect32", "sendmsg32", "sendmmsg32", "socketcall"]);
+    // A kernel may lack io_uring or 32-bit calls.
+    methods.retain(|method| {
+        run_script(&format!("cd {directory}; ./probe {method} allowed || :")) == b"reached\n"
+    });
+    assert!(methods.len() >= 5, "{methods:?}");
+    let ruleset = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
+    let has_landlock = ruleset.handle_access(AccessFs::ResolveUnix).is_ok();
+    for options in GUARD_OPTIONS {
+        let is_supervised = !has_landlock || !options.is_empty();
+        let mut shell = Shell::start(&testnet, &[options, &["--allow-socket=allowed"]].concat());
+        shell.execute(":");
+        for method in &methods {
+            bind_host_socket(&testnet, "new");
+            let mut probe =
+                |target| shell.execute(&format!("rm -f own; ./probe {method} {target}"));
+            match (*method, is_supervised) {
+                ("io_uring", true) => assert_contains(&probe("new"), "not implemented"),
+                // `docs/threat-model.md` excludes a program that attacks the supervisor.
+                ("race", true) => {}
+                _ => {
+                    let results = ["new", "allowed", "own bind"].map(probe);
+                    assert_eq!(results, [DENIED, REACHED, REACHED], "{method} {options:?}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn socket_is_judged_by_its_owner_whatever_its_path() {
+    let testnet = start_network_with_probe();
+    let directory = testnet.directory.path();
+    fs::create_dir(directory.join("shared")).unwrap();
+    bind_host_socket(&testnet, "temporary");
+    fs::rename(directory.join("temporary"), directory.join("renamed")).unwrap();
+    fs::hard_link(directory.join("renamed"), directory.join("linked")).unwrap();
+    symlink("../renamed", directory.join("shared/link")).unwrap();
+    for options in GUARD_OPTIONS {
+        let mut shell = Shell::start(&testnet, &[options, &["--allow-socket=shared"]].concat());
+        shell.execute("exec 7<.");
+        bind_host_socket(&testnet, "shared/later");
+        for prefix in ["", "$PWD/", "/proc/self/cwd/", "/dev/fd/7/"] {
+            for (target, expected) in [
+                ("renamed", DENIED),
+                ("linked", DENIED),
+                ("shared/link", DENIED),
+                ("shared/later", REACHED),
+                ("own bind", REACHED),
+                ("own", "Connection refused\nstatus=0\n"),
+                ("absent; rm own", "No such file or directory\nstatus=0\n"),
+            ] {
+                let result = shell.execute(&format!("./probe connect {prefix}{target}"));
+                assert_eq!(result, expected, "{prefix}{target} {options:?}");
+            }
+        }
+        let script = "unshare -rn ./probe connect /run/own bind";
+        assert_eq!(shell.execute(script), REACHED);
+        let script = "mkdir /run/a /run/b; : > /run/a/file; ln /run/a/file /run/b";
+        assert_eq!(shell.execute(script), "status=0\n");
+
+        for variable in ["WAYLAND_DISPLAY", "SSH_AUTH_SOCK", "XAUTHORITY"] {
+            for value in ["", "."] {
+                let mut command =
+                    create_script_command(&testnet, options, "./probe connect renamed");
+                command
+                    .env("XDG_RUNTIME_DIR", directory)
+                    .env(variable, value);
+                assert_eq!(command.read_text(), "Permission denied\n");
+            }
+        }
+    }
+}
+
+#[test]
+fn supervisor_permits_mounts_and_serves_a_process_left_behind() {
+    let testnet = start_network_with_probe();
+    let directory = testnet.directory.path().display();
+    bind_host_socket(&testnet, "host");
+    let script = "mkfifo start result; mkdir alias
+        unshare -rm sh -c 'mount --rbind . alias; ./probe connect alias/host'
+        (read < start; exec > result; ./probe sendmsg own bind; ./probe sendmsg host) >&- 2>&- &";
+    let output = create_script_command(&testnet, &["--allow-mounts"], script).read_text();
+    assert_eq!(output, "Permission denied\n");
+    let output = run_script(&format!("cd {directory}; echo > start; cat result"));
+    assert_eq!(output, b"reached\nPermission denied\n");
+}
+
+#[test]
+fn working_directory_exposes_no_hidden_file() {
+    run_in_namespaces(|| {
+        let testnet = Testnet::start_minimal();
+        run_script(
+            "mount -t tmpfs tmpfs /run; mkdir -p /run/user /run/media; touch /run/media/file",
+        );
+        let list_files = |directory: &std::path::Path| {
+            let mut command = create_script_command(&testnet, &[], "ls");
+            command.current_dir(directory);
+            command
+        };
+        let data_directory = crate::handover::find_data_directory(&testnet);
+        assert_eq!(list_files(&data_directory).read_text(), "");
+        assert_eq!(list_files("/run/media".as_ref()).read_text(), "file\n");
+        for directory in ["/run", "/run/user"] {
+            assert_contains(
+                &list_files(directory.as_ref()).read_error(1),
+                "is hidden from the program",
+            );
+        }
+    });
+}
+
+#[test]
+fn lookup_that_follows_the_hosts_new_resolv_conf_does_not_leave() {
+    run_in_namespaces(|| {
+        let (testnet, _exit) = start_routed_network(&[]);
+        let directory = testnet.directory.path().display();
+        let server = UdpSocket::bind("192.0.2.1:53").unwrap();
+        server.set_nonblocking(true).unwrap();
+        run_script(&format!(
+            "cd {directory}; mkdir etc; cp /etc/nsswitch.conf etc; touch etc/resolv.conf; mount --bind etc /etc"
+        ));
+        let mut shell = Shell::start(&testnet, &[]);
+        let pid = shell
+            .execute("echo $PPID")
+            .lines()
+            .next()
+            .unwrap()
+            .parse()
+            .unwrap();
+        send_signal(pid, Signal::STOP);
+        run_script(
+            "printf 'search home.test\nnameserver 192.0.2.1\n' > /etc/new; mv /etc/new /etc/resolv.conf",
+        );
+        shell
+            .execute("exec 3<>/dev/udp/$(sed -n 's/nameserver //p' /etc/resolv.conf)/53; echo >&3");
+        send_signal(pid, Signal::CONT);
+        assert_contains(&shell.execute("timeout 30 cat <&3"), "Connection refused");
+        assert!(server.recv(&mut [0]).is_err());
+        assert_contains(&shell.execute("getent ahostsv4 a.test"), "198.1");
+    });
+}

@@ -1,0 +1,63 @@
+# K45: `finchway run` leaked the user's address through the host's Unix sockets
+
+**Found by** three independent model's tests, of the records, of everyday programs and of hostile peers. The threat model had admitted the first part.
+
+**Symptoms.**
+
+1. A program reached a forwarder of the host, such as an ssh master, whose socket was new, renamed or bound by a relative path. The server saw the user's address in 3 of 3.
+2. With an empty `WAYLAND_DISPLAY`, all sockets of `XDG_RUNTIME_DIR` stayed reachable.
+3. Started inside the data directory or `/run/user/0`, the program read the client's key and reached D-Bus.
+
+**Causes.** The guard allowed by default: twice a second it covered the paths that `/proc/net/unix` listed. The same poll covered the program's own sockets by mistake (K55).
+The empty variable named a whole directory, which was allowed by prefix. And a working directory keeps referring to what a later mount covers.
+
+## The fix
+
+The poll is gone. A socket is reachable only if the run has bound it or the user has allowed its inode, and that is decided within each call.
+The environment's paths count only if they are sockets. The run enters the data directory again after the mounts, and refuses to start in a hidden part of `/run`, where saved files would be lost.
+
+| Mechanism | Verdict |
+|---|---|
+| Landlock's `RESOLVE_UNIX` | **The default where it exists** (Linux 7.1). It has exactly these semantics, and covers every call. But any file rule makes the kernel deny `mount`: `unshare -m` failed in a trial, and so would bubblewrap |
+| A seccomp notification, after which the kernel executes the call | **For older kernels, and for `--allow-mounts`** |
+| A notification, after which the supervisor executes the call | Not built. It has no race, but peers would see the supervisor's process and user in `SO_PEERCRED` and `SCM_CREDENTIALS`, and it would have to repeat all of `sendmsg` |
+| Denying Unix datagram sockets, to leave `sendmsg` alone | Not built. Programs use such pairs internally |
+
+Seccomp alone would have been less code, but taxes every `sendmsg` and cannot close the race. Landlock alone would not start on any stable distribution.
+
+| Way to a socket | Landlock | Supervisor |
+|---|---|---|
+| `connect`, `sendto`, `sendmsg`, any message of `sendmmsg` | Denied | Denied |
+| The same as 32-bit calls, and `socketcall` | Denied | Denied. x32 gets `ENOSYS` |
+| io_uring | Denied | `io_uring_setup` gets `ENOSYS` |
+| Links, bind mounts, `/proc/self/cwd`, `/dev/fd` | Denied | Denied: it resolves the path under the caller's root, and compares inodes |
+| Another thread changes the address after the check | Denied in 20,000 tries | **Possible.** It takes a hostile program, which can already write the user's files |
+
+Details of the supervisor that were not obvious:
+
+- It is a process that outlives `finchway run`. Once a filter's listener is closed, every `sendmsg` fails, also on the open streams of a process left behind.
+- Its listener is fetched with `pidfd_getfd`. Passing it would be a `sendmsg` that nobody answers.
+- A live socket of the host gives `EACCES`, and a stale one `ECONNREFUSED`, as under Landlock. ssh and tmux delete a socket that refuses.
+- `UNIX_DIAG_VFS` reports the superblock's device, which differs from that of `stat` on btrfs, so the device comes from `mountinfo`. That was not tested on btrfs, where two subvolumes can also share an inode number.
+- A signal that arrives before the supervisor has picked a call up can make it fail with `EINTR`, unless the handler has `SA_RESTART`.
+
+## J44: a new `resolv.conf`
+
+The kernel drops a bind mount when the host replaces the file under it. The poll restored it after up to 0.5 s, during which a resolver could send the host's search domain to an exit.
+A directory notification now restores the mount at once. That leaves a short gap, so the effect is denied too: before a query is answered or forwarded, the mount is checked, and every name server of an exposed file is refused for the rest of the run.
+The run's own resolver has moved to an address that no host's file names.
+
+A private copy of `/etc` would have had no gap, but root's writes there would fail or be lost. inotify was rejected for its limit of 128 instances per user.
+
+## Tests and cost
+
+The five tests of `run_isolation` fail on 0.4.0. They try ten methods, with both mechanisms.
+
+Microseconds per operation, in three alternating runs on two cores of a busy host:
+
+| | 0.4.0 | Landlock | Supervisor |
+|---|---|---|---|
+| A connection to the run's own Unix socket | 16.7 to 17.9 | 17.0 to 18.9 | 167 to 183 |
+| A TCP connection on loopback | 52 to 56 | 50 to 57 | 66 to 70 |
+| `sendmsg` and `read` of one byte | 2.7 to 3.4 | 2.6 to 3.5 | 14.3 to 15.6 |
+| `finchway run -- true`, in ms | 18 to 34 | 17 to 23 | 20 to 26 |
