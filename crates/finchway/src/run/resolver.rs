@@ -2,7 +2,7 @@
 
 use std::{
     collections::HashMap,
-    io,
+    io, iter,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
 };
 
@@ -39,10 +39,11 @@ const fn compute_addresses(index: u32) -> (Ipv4Addr, Ipv6Addr) {
     )
 }
 
-/// No address is reused, since a program may keep it for any time.
+/// No address is reused, since a program may keep it for any time. Addresses are drawn at random, so
+/// that one which a program has saved in another run is unlikely to stand for any name in this one.
 #[derive(Default)]
 pub struct NameTable {
-    names: Vec<String>,
+    names: HashMap<u32, String>,
     indices: HashMap<String, u32>,
 }
 
@@ -60,8 +61,7 @@ impl NameTable {
         if index >= u128::from(ADDRESS_COUNT) {
             return Some(address.to_string());
         }
-        let name_index = (index as u32).checked_sub(FIRST_NAME_INDEX)?;
-        self.names.get(name_index as usize).cloned()
+        self.names.get(&(index as u32)).cloned()
     }
 
     /// Returns `None` if no address is left.
@@ -73,12 +73,15 @@ impl NameTable {
         if let Some(&index) = self.indices.get(&name) {
             return Some(compute_addresses(index));
         }
-        let index = FIRST_NAME_INDEX + self.names.len() as u32;
-        (index < ADDRESS_COUNT).then(|| {
-            self.names.push(name.clone());
-            self.indices.insert(name, index);
-            compute_addresses(index)
-        })
+        let range = FIRST_NAME_INDEX..ADDRESS_COUNT;
+        if self.names.len() == range.len() {
+            return None;
+        }
+        let mut candidates = iter::repeat_with(|| rand::random_range(range.clone()));
+        let index = candidates.find(|index| !self.names.contains_key(index))?;
+        self.names.insert(index, name.clone());
+        self.indices.insert(name, index);
+        Some(compute_addresses(index))
     }
 
     fn answer_query(&mut self, query: &Query) -> Result<Option<Record>, ResponseCode> {
@@ -197,6 +200,23 @@ mod tests {
         for address in ["198.17.255.255", "198.20.0.0", "2001:db8::1"] {
             assert_eq!(find_host(address).unwrap(), address);
         }
+    }
+
+    #[test]
+    fn addresses_of_one_run_are_unassigned_in_another() {
+        let look_up_names = |domain| {
+            let mut names = NameTable::default();
+            let addresses = Vec::from_iter(
+                (0..100).flat_map(|index| names.assign_addresses(format!("{index}.{domain}"))),
+            );
+            (names, addresses)
+        };
+        let ((_, addresses), (names, _)) = (look_up_names("first"), look_up_names("second"));
+        let hosts = addresses
+            .iter()
+            .flat_map(|&(address, _)| names.find_host(address.into()));
+        // 0.08 are expected, and 10 have a probability below 1e-17.
+        assert!(hosts.count() < 10);
     }
 
     #[test]

@@ -146,7 +146,7 @@ fn programs_reach_names_and_addresses_and_send_no_packet_outside() {
             for address in [
                 format!("127.0.0.1:{port}"),
                 "203.0.113.9".to_owned(),
-                "198.18.9.9".to_owned(),
+                "198.18.0.0".to_owned(),
             ] {
                 assert!(
                     !shell
@@ -357,7 +357,8 @@ fn lookups_survive_a_new_resolv_conf_and_a_process_left_behind_is_refused() {
         let mut shell = Shell::start(&testnet, &[]);
         run_script("echo nameserver 192.0.2.53 > /etc/new; mv /etc/new /etc/resolv.conf");
         wait_until("lookups work again", || {
-            shell.execute("getent ahostsv4 a.test").contains("198.18.")
+            let addresses = shell.execute("getent ahostsv4 a.test");
+            addresses.starts_with("198.18.") || addresses.starts_with("198.19.")
         });
 
         shell.execute(
