@@ -134,7 +134,11 @@ impl ServiceResponder {
     }
 
     /// Wraps the service's reply. The gateway keeps no key, since it has no layer toward the client.
+    ///
+    /// Fails if `inner` exceeds the padded size, which is what the link to the third hop allows a circuit.
     pub fn answer_join(mut self, inner: &HandshakeReply) -> Result<HandshakeReply, HandshakeError> {
+        encode_value(inner, &mut [0; OUTER_PAYLOAD_SIZE])
+            .map_err(|_| HandshakeError::MalformedPayload)?;
         write_padded(&mut self.0, Vec::new(), inner)
     }
 }
@@ -258,6 +262,25 @@ mod tests {
             (request.len(), reply.len()),
             (join.request_length, join_reply.len())
         );
+    }
+
+    #[test]
+    fn a_service_cannot_enlarge_the_reply_to_a_join() {
+        let key = OnionKey::generate();
+        let compute_reply_length = |inner_length| {
+            let reply = start_join(&key)
+                .responder
+                .answer_join(&vec![1; inner_length]);
+            reply.ok().map(|reply| reply.len())
+        };
+        assert!(compute_reply_length(0).is_some());
+        assert_eq!(
+            compute_reply_length(OUTER_PAYLOAD_SIZE - 1),
+            compute_reply_length(0)
+        );
+        for inner_length in [OUTER_PAYLOAD_SIZE, 1300] {
+            assert_eq!(compute_reply_length(inner_length), None);
+        }
     }
 
     #[test]
