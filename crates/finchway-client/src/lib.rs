@@ -24,6 +24,7 @@ mod routing;
 mod services;
 mod settings;
 mod status;
+mod stream_lifecycle;
 mod target;
 mod tasks;
 

@@ -9,10 +9,14 @@ use super::{
     state::State,
     stream::{Stream, StreamPhase},
 };
-use crate::{error::StreamError, policy::UnreachableReport, route::FarEnd};
+pub use crate::stream_lifecycle::OPEN_TIMEOUT;
+use crate::{
+    error::StreamError,
+    policy::UnreachableReport,
+    route::FarEnd,
+    stream_lifecycle::{RESET_TIMEOUT, RESUME_TIMEOUT},
+};
 
-/// How long a request waits for a directory and a circuit, and then for the far end's response.
-pub const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long after a fault or a suspend the teardown of a stream's circuit arrives at the latest.
 const DETACHMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a request waits while every relay for a role is full. It covers one probe of each,
@@ -23,10 +27,6 @@ const MIN_REFUSAL_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a detached stream waits for its exit while the client is online. With the 5 s of the
 /// teardown, the application has its reset within a minute.
 const EXIT_RESUME_TIMEOUT: Duration = Duration::from_secs(55);
-const ENDPOINT_RESUME_TIMEOUT: Duration = Duration::from_mins(15);
-/// How long the reset of an abandoned stream is offered while the client is online. An exit keeps a
-/// detached stream for as long.
-const RESET_TIMEOUT: Duration = Duration::from_mins(15);
 
 /// A request for an endpoint fails once this many exits have reported it unreachable.
 const MAX_TRIED_EXIT_COUNT: usize = 3;
@@ -157,7 +157,7 @@ fn compute_resume_timeout(
     start_time: Instant,
 ) -> Duration {
     match stream.get_phase() {
-        _ if stream.destination.is_endpoint() => ENDPOINT_RESUME_TIMEOUT,
+        _ if stream.destination.is_endpoint() => RESUME_TIMEOUT,
         StreamPhase::Resuming { detached_at, .. } if stream.get_circuit_id().is_none() => {
             // Full or unreachable relays are no sign of a failed exit, which keeps the stream for `RESET_TIMEOUT`.
             let refused_at =
