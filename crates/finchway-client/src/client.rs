@@ -50,7 +50,7 @@ use crate::{
 
 /// How long a shutdown waits for the far ends to confirm the resets of open streams. A reset waits
 /// behind its circuit's queue at a slow relay, or for the end of an outage.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Why a client did not start, or did not accept new settings.
 #[derive(Debug, thiserror::Error)]
@@ -224,9 +224,8 @@ impl ClientCore {
     /// Another client can then use the data directory, unless the caller still has a reference to it.
     pub async fn shut_down(&self) {
         self.0.requests.lock().is_shutting_down = true;
-        self.0.hidden.stop_services().await;
-        let resets = self.0.services.data_path.reset_streams();
-        if timeout(SHUTDOWN_TIMEOUT, resets).await.is_err() {
+        let resets = timeout(SHUTDOWN_TIMEOUT, self.0.services.data_path.reset_streams());
+        if let ((), Err(_)) = tokio::join!(self.0.hidden.stop_services(), resets) {
             tracing::warn!(
                 "not all resets of open streams were confirmed within {SHUTDOWN_TIMEOUT:?}"
             );

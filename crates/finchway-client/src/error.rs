@@ -176,11 +176,16 @@ impl StreamError {
         !role.is_far_end() || !matches!(reason, Handshake | Quota | Role | ShuttingDown)
     }
 
-    /// Returns whether the process that had the stream no longer runs.
+    /// Returns whether the process that had the stream no longer runs, or has revoked it.
     pub fn proves_absence(self) -> bool {
         matches!(
             self,
-            Self::ExitStopped | Self::EndpointStopped | Self::EndpointIdentity
+            Self::ExitStopped
+                | Self::EndpointStopped
+                | Self::EndpointIdentity
+                | Self::ServiceStopped
+                | Self::ServiceRestarted
+                | Self::ServiceNotAuthorized
         )
     }
 

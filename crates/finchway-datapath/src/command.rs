@@ -77,8 +77,6 @@ pub enum CircuitCommand {
     Probe,
     /// Lets the circuit close once it has been without a stream for a few seconds.
     Release,
-    /// Closes the circuit unless a stream is attached to it.
-    CloseIfUnused,
     Close(TeardownReason),
 }
 
@@ -106,6 +104,10 @@ pub enum StreamCommand {
         /// The application has closed its socket, and has not aborted.
         is_orderly: bool,
     },
+    /// Like [`Command::ResetStreams`], for one stream of a far end.
+    ShutDown,
+    /// Like [`Command::CloseExpendableStreams`], for one stream.
+    CloseIfExpendable,
     /// Resets the stream at once.
     Close(ResetReason),
 }

@@ -48,6 +48,7 @@ pub use socket::{Pacing, Readiness, Socket, SocketIo, SocketOption};
 pub use statistics::{EvictionReason, Statistics};
 pub use stream::{
     client_end::{StreamEvent, StreamUpdate},
+    far_end::SLOT_RESERVATION_TIMEOUT,
     io::{EventSource, ReadinessSource, StreamIo, TcpStreamIo},
     registry::SavedRegistry,
     state::SavedStream,

@@ -79,6 +79,9 @@ pub trait Reservation: Send + Sync {
     /// Called on a stream's permit when the stream resets a connection that its destination still has.
     fn record_reset(&mut self) {}
 
+    /// Called on a stream's permit with the stream's circuit, or with `None` once it has none.
+    fn record_attachment(&mut self, _circuit: Option<crate::Address>) {}
+
     /// Called when a forwarded circuit has lost its link to the next hop, or else to the previous one.
     fn record_link_failure(&self, _is_next_link: bool) {}
 }

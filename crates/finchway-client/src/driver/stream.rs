@@ -176,7 +176,13 @@ impl StreamTask {
                 self.stream.attach_to(&circuit);
                 self.attach_count += 1;
             }
-            StreamCommand::ReplyEarly => self.reply_early(),
+            StreamCommand::ReplyEarly => {
+                self.reply_early();
+                // The application may now write and close, even if no circuit carries that.
+                if self.stream.has_socket() {
+                    (self.progress).send_to_pool(self.attach_count, StreamEvent::EarlyDataSent);
+                }
+            }
             StreamCommand::Abandon(error) => {
                 self.stream.abandon();
                 self.progress.record_result(Err(error));

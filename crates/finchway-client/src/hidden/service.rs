@@ -1,19 +1,17 @@
 //! A hidden service that this client publishes: its handle, its state and its status.
 
+mod circuit_group;
 mod gateways;
 mod joined_circuit;
 mod listeners;
 mod publisher;
+mod stop;
 mod streams;
 
 use std::{
     collections::BTreeMap,
     net::SocketAddr,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
+    sync::{Arc, Weak, atomic::AtomicBool},
 };
 
 use finchway_directory::hidden::{MAX_AUTHORIZED_CLIENTS, ServiceKey, ServiceName};
@@ -30,15 +28,12 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::gateways::RESERVE_GUARD_DELAY;
 use self::{
+    circuit_group::CircuitGroup,
     gateways::GatewayKeeper,
-    listeners::CircuitGroup,
     publisher::{Publication, Publisher, UploadRoute},
     streams::StreamRegistry,
 };
 use super::{HiddenNode, choices::GROUP_COUNT};
-
-/// How long a service that stops keeps its circuits, so that its streams' resets arrive first.
-const RESET_DELIVERY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct ServiceOptions {
     /// Determines the hostname.
@@ -74,14 +69,13 @@ pub struct ServiceStatus {
     pub problem: Option<String>,
     /// The gateways that have a listening circuit.
     pub gateway_count: usize,
-    /// The circuits that have been joined to a client.
+    /// The circuits that have been joined to a client, and for which the service has room.
     pub circuit_count: usize,
     pub stream_count: usize,
 }
 
-/// A published service. Dropping the handle withdraws it, and resets its streams.
+/// A published service. Dropping the handle withdraws it, and resets its streams after their data.
 pub struct Service {
-    node: Arc<HiddenNode>,
     state: Arc<ServiceState>,
 }
 
@@ -100,9 +94,12 @@ pub struct ServiceState {
     /// The guard, the vanguard and the gateway of each circuit that has been joined to a client.
     joined_routes: Mutex<Vec<(Vec<Identity>, Weak<Circuit>)>>,
     streams: StreamRegistry,
+    /// From then on the service takes no new streams, and another one may have its name.
     stop: CancellationToken,
-    /// Set before `stop` if the withdrawal resets streams.
-    has_resets_to_deliver: AtomicBool,
+    /// Follows `stop` once the streams have ended, and closes the circuits.
+    stopped: CancellationToken,
+    /// A client has joined, and so may wait for this instance.
+    has_had_client: AtomicBool,
 }
 
 /// What the descriptor is to say, and whether that leads to the service.
@@ -123,8 +120,9 @@ impl HiddenNode {
         validate_clients(&options.authorized_clients)?;
         let mut services = self.services.lock();
         let is_duplicate = |service: &Arc<ServiceState>| {
-            service.key.get_name() == options.key.get_name()
-                || (options.name.is_some() && service.local_name == options.name)
+            !service.stop.is_cancelled()
+                && (service.key.get_name() == options.key.get_name()
+                    || (options.name.is_some() && service.local_name == options.name))
         };
         if services.iter().any(is_duplicate) {
             return Err(ServiceError::AlreadyPublished);
@@ -143,19 +141,22 @@ impl HiddenNode {
             joined_routes: Default::default(),
             streams: Default::default(),
             stop: CancellationToken::new(),
-            has_resets_to_deliver: AtomicBool::new(false),
+            stopped: CancellationToken::new(),
+            has_had_client: AtomicBool::new(false),
         });
         services.push(state.clone());
         self.set_hosting(true);
-        let (keeper, publisher) = (
+        let (mut keeper, mut publisher) = (
             GatewayKeeper::new(self, &state),
             Publisher::new(self, &state),
         );
-        let run = async { tokio::join!(keeper.keep_gateways(), publisher.keep_published()) };
-        let run = state.stop.clone().run_until_cancelled_owned(run);
-        self.tasks.spawn_task(async { _ = run.await });
-        let node = self.clone();
-        Ok(Service { node, state })
+        let (node, service) = (self.clone(), state.clone());
+        self.tasks.spawn_task(async move {
+            let run = async { tokio::join!(keeper.keep_gateways(), publisher.keep_published()) };
+            service.stop.run_until_cancelled(run).await;
+            node.finish_service(&service, keeper, publisher).await;
+        });
+        Ok(Service { state })
     }
 
     fn set_hosting(&self, is_hosting: bool) {
@@ -167,17 +168,9 @@ impl HiddenNode {
         let services = self.services.lock();
         services
             .iter()
+            .filter(|service| !service.stop.is_cancelled())
             .map(|service| service.get_status())
             .collect()
-    }
-
-    /// Withdraws every service, and returns once the resets of its streams have had time to leave.
-    pub async fn stop_services(&self) {
-        let services = std::mem::take(&mut *self.services.lock());
-        let stream_counts = services.iter().map(|service| service.withdraw());
-        if stream_counts.sum::<usize>() > 0 {
-            tokio::time::sleep(RESET_DELIVERY_DELAY).await;
-        }
     }
 }
 
@@ -224,10 +217,7 @@ impl Service {
 
 impl Drop for Service {
     fn drop(&mut self) {
-        self.state.withdraw();
-        let mut services = self.node.services.lock();
-        services.retain(|service| !Arc::ptr_eq(service, &self.state));
-        self.node.set_hosting(!services.is_empty());
+        self.state.stop.cancel();
     }
 }
 
@@ -236,13 +226,6 @@ impl ServiceState {
     fn is_authorized(&self, client: Option<&OnionPublicKey>) -> bool {
         let clients = self.authorized_clients.borrow();
         (clients.as_ref()).is_none_or(|clients| client.is_some_and(|key| clients.contains(key)))
-    }
-
-    /// Returns the number of streams that it has reset.
-    fn withdraw(&self) -> usize {
-        (self.has_resets_to_deliver).fetch_or(self.streams.count_streams() > 0, Ordering::SeqCst);
-        self.stop.cancel();
-        self.streams.abort_streams(|_| true)
     }
 
     fn get_status(&self) -> ServiceStatus {
@@ -266,7 +249,7 @@ impl ServiceState {
             is_published,
             problem: problem.or((!is_published).then(|| progress.to_owned())),
             gateway_count: gateways.working_count,
-            circuit_count: self.groups.iter().map(CircuitGroup::count_joined).sum(),
+            circuit_count: self.groups.iter().map(CircuitGroup::count_admitted).sum(),
             stream_count: self.streams.count_streams(),
         }
     }

@@ -8,6 +8,7 @@ mod instance;
 mod join;
 mod lane;
 mod placement;
+mod streams;
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -21,9 +22,7 @@ use finchway_protocol::{
     handshake::{OnionKey, OnionPublicKey},
     hop::HopRole,
     identity::Identity,
-    reason::ResetReason,
 };
-use finchway_transport::StreamEvent;
 use futures_util::future::OptionFuture;
 use tokio::{
     sync::mpsc::{self, UnboundedReceiver, UnboundedSender},
@@ -36,6 +35,7 @@ use self::{
     instance::Instance,
     join::{CircuitUpdate, JoinTask},
     lane::{Lane, LaneCircuit},
+    streams::SessionStream,
 };
 use super::{
     HiddenNode, SessionKey,
@@ -44,15 +44,11 @@ use super::{
     compute_retry_delay,
 };
 use crate::{
-    driver::{Message, MessageSender, StreamCommand},
+    driver::{Message, MessageSender},
     error::StreamError,
     pool::{Event, StreamId},
 };
 
-/// How long a request waits for a circuit, and then for the service's answer.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
-/// A service keeps a detached stream for as long.
-const RESUME_TIMEOUT: Duration = Duration::from_mins(15);
 /// How long a session without streams keeps the descriptor.
 const IDLE_TIMEOUT: Duration = Duration::from_mins(10);
 /// How long new routes avoid a relay at which one of this session's circuits has failed.
@@ -60,10 +56,8 @@ const FAILURE_MEMORY: Duration = Duration::from_secs(5);
 /// The delays between fetches while no gateway leads to the service.
 const MIN_FETCH_DELAY: Duration = Duration::from_millis(250);
 const MAX_FETCH_DELAY: Duration = Duration::from_secs(15);
-/// While the stores catch up, the service's upload can arrive at any moment within [`OPEN_TIMEOUT`].
+/// While the stores catch up, the service's upload can arrive at any moment of a request's timeout.
 const MAX_CATCH_UP_FETCH_DELAY: Duration = Duration::from_secs(4);
-/// A request fails early once this many fetches have found nothing new. One store may be outdated.
-const MIN_FUTILE_FETCH_COUNT: u32 = 2;
 /// No event reports that the pool has stopped waiting for newer lists.
 const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_BATCH_SIZE: usize = 256;
@@ -75,25 +69,6 @@ type Task = AbortOnDropHandle<Option<()>>;
 enum Update {
     Fetched(Result<FetchedDescriptor, StreamError>),
     Circuit(LaneId, CircuitId, CircuitUpdate),
-}
-
-struct SessionStream {
-    commands: UnboundedSender<StreamCommand>,
-    lane_id: Option<LaneId>,
-    circuit_id: Option<CircuitId>,
-    attach_count: u32,
-    /// The instance that may have the stream.
-    instance: Option<OnionPublicKey>,
-    is_bulk: bool,
-    /// The stream has no backlog, and waits behind other streams' cells on its present circuit.
-    is_blocked: bool,
-    /// The stream has opened or sent data, so it waits for its instance as long as that keeps it.
-    may_resume: bool,
-    has_opened: bool,
-    /// `None` while the service has confirmed the stream's attachment.
-    waiting_since: Option<Instant>,
-    /// The fetches since the request that have found no new gateway, without the provisional ones.
-    futile_fetch_count: u32,
 }
 
 /// The time of one update, and the earliest later one at which a condition changes.
@@ -125,7 +100,7 @@ pub struct Session {
     current_instance: Option<OnionPublicKey>,
     failed_hops: HashMap<FailedHop, Instant>,
     fetch_task: Option<Task>,
-    /// The fetches since the latest join.
+    /// The fetches since the service last confirmed a stream.
     fetch_count: u32,
     next_fetch_time: Instant,
     /// Why the latest attempt has failed.
@@ -202,7 +177,7 @@ impl Session {
             }
             self.update_streams(&mut clock);
             self.update_lanes(&mut clock);
-            self.attach_streams(awaits_lists);
+            self.attach_streams(awaits_lists, &mut clock);
             self.update_fetch(&mut clock);
             if !self.streams.is_empty() {
                 eviction = None;
@@ -225,19 +200,6 @@ impl Session {
         self.last_stream_time = now;
         match message {
             Message::StreamHandle(id, commands) => {
-                let stream = SessionStream {
-                    commands,
-                    lane_id: None,
-                    circuit_id: None,
-                    attach_count: 0,
-                    instance: None,
-                    is_bulk: false,
-                    is_blocked: false,
-                    may_resume: false,
-                    has_opened: false,
-                    waiting_since: Some(now),
-                    futile_fetch_count: 0,
-                };
                 // A new request does not inherit the backoff of the failed ones before it.
                 if self.streams.is_empty() {
                     (self.fetch_count, self.next_fetch_time) = (0, now);
@@ -248,7 +210,7 @@ impl Session {
                         .values_mut()
                         .for_each(|lane| lane.reset_backoff(now));
                 }
-                self.streams.insert(id, stream);
+                self.streams.insert(id, SessionStream::new(commands, now));
             }
             Message::Event(Event::Stream {
                 id,
@@ -256,51 +218,6 @@ impl Session {
                 event,
             }) => self.handle_stream_event(id, attach_count, event, now),
             _ => unreachable!("only streams have a session's channel"),
-        }
-    }
-
-    fn handle_stream_event(
-        &mut self,
-        id: StreamId,
-        attach_count: u32,
-        event: StreamEvent,
-        now: Instant,
-    ) {
-        let Some(stream) = self.streams.get_mut(&id) else {
-            return;
-        };
-        match event {
-            StreamEvent::Closed(result) | StreamEvent::Draining(result) => {
-                self.finish_stream(id, result.map_err(StreamError::from_service_reset));
-            }
-            StreamEvent::EarlyDataSent => stream.may_resume = true,
-            _ if attach_count != stream.attach_count => {}
-            StreamEvent::Opened => {
-                (stream.may_resume, stream.has_opened, stream.waiting_since) = (true, true, None)
-            }
-            StreamEvent::OpenFailed(ResetReason::Busy) => {
-                (stream.circuit_id, stream.instance, stream.may_resume) = (None, None, false);
-                self.obstacle = StreamError::ServiceFull;
-            }
-            StreamEvent::OpenFailed(reason) => {
-                self.finish_stream(id, Err(StreamError::from_service_reset(reason)));
-            }
-            StreamEvent::Detached { is_pinned, .. } => {
-                (stream.circuit_id, stream.may_resume) = (None, is_pinned);
-                stream.instance.take_if(|_| !is_pinned);
-                stream.waiting_since.get_or_insert(now);
-            }
-            StreamEvent::SustainedBulk => stream.is_bulk = true,
-            StreamEvent::LowRate => stream.is_bulk = false,
-            StreamEvent::Blocked => self.set_blocking(id, true, now),
-            StreamEvent::Backlogged => self.set_blocking(id, false, now),
-            _ => {}
-        }
-    }
-
-    fn finish_stream(&mut self, id: StreamId, result: Result<(), StreamError>) {
-        if let Some(stream) = self.streams.remove(&id) {
-            let _ = stream.commands.send(StreamCommand::Finish(result));
         }
     }
 
@@ -325,20 +242,28 @@ impl Session {
                 contents,
                 is_provisional,
             }) => {
-                self.current_instance = Some(contents.instance_key);
-                let instance = self.instances.entry(contents.instance_key).or_default();
-                let is_futile = !instance.set_entries(contents.entries);
+                let key = contents.instance_key;
+                self.current_instance = Some(key);
+                let has_circuit = self.has_circuit_to(&key);
+                let instance = self.instances.entry(key).or_default();
+                if contents.entries.is_empty() {
+                    instance.record_withdrawal();
+                }
+                // The list that a circuit has brought can be newer than a store's.
+                let is_futile = has_circuit || !instance.set_entries(contents.entries);
                 for stream in self.streams.values_mut() {
                     stream.futile_fetch_count = u32::from(is_futile)
                         * (stream.futile_fetch_count + u32::from(!is_provisional));
                 }
             }
             Err(error @ (StreamError::ServiceNotFound | StreamError::ServiceNotAuthorized)) => {
-                let requests = self
-                    .streams
-                    .iter()
-                    .filter(|(_, stream)| stream.instance.is_none());
-                for id in Vec::from_iter(requests.map(|(id, _)| *id)) {
+                // A service resets the streams of a key when it revokes that, and then leaves its gateways.
+                let is_revoked = |key: &OnionPublicKey| {
+                    error == StreamError::ServiceNotAuthorized && self.has_lost_instance(key)
+                };
+                let streams = (self.streams.iter())
+                    .filter(|(_, stream)| stream.instance.as_ref().is_none_or(is_revoked));
+                for id in Vec::from_iter(streams.map(|(id, _)| *id)) {
                     self.finish_stream(id, Err(error));
                 }
             }
@@ -359,7 +284,6 @@ impl Session {
         let failure = match update {
             CircuitUpdate::Joined(handle) => {
                 instance.record_join(&entry);
-                self.fetch_count = 0;
                 return lane.record_join(id, handle, now);
             }
             CircuitUpdate::Health(health) => return circuit.health = health,
@@ -386,60 +310,6 @@ impl Session {
             .insert(FailedHop::find_or_last(&route, failure), now);
     }
 
-    /// Fails the streams that cannot continue, and gives each other one a lane.
-    fn update_streams(&mut self, clock: &mut Clock) {
-        let mut stream_counts = HashMap::<_, usize>::new();
-        for lane_id in self.streams.values().filter_map(|stream| stream.lane_id) {
-            *stream_counts.entry(lane_id).or_default() += 1;
-        }
-        for id in Vec::from_iter(self.streams.keys().copied()) {
-            let stream = &self.streams[&id];
-            if let Err(error) = self.check_stream(stream, clock) {
-                self.finish_stream(id, Err(error));
-                continue;
-            }
-            if let Some(instance) = stream.instance.or(self.current_instance) {
-                self.assign_lane(id, instance, &mut stream_counts, clock.now);
-            }
-        }
-    }
-
-    fn check_stream(&self, stream: &SessionStream, clock: &mut Clock) -> Result<(), StreamError> {
-        let Some(waiting_since) = stream.waiting_since else {
-            return Ok(());
-        };
-        let key = stream.instance.or(self.current_instance);
-        if let Some(key) = key.filter(|key| self.has_lost_instance(key)) {
-            // Only a handshake shows that another instance runs. A store can return any old descriptor.
-            if self
-                .current_instance
-                .is_some_and(|current| self.has_circuit_to(&current))
-            {
-                return Err(StreamError::ServiceRestarted);
-            }
-            // A request that has never been confirmed does not wait for the end of a possible outage.
-            if !stream.has_opened
-                && stream.futile_fetch_count >= MIN_FUTILE_FETCH_COUNT
-                && self.instances[&key].is_unknown_to_gateways()
-            {
-                return Err(StreamError::ServiceStopped);
-            }
-        }
-        let timeout = if stream.may_resume {
-            RESUME_TIMEOUT
-        } else {
-            OPEN_TIMEOUT
-        };
-        match (
-            clock.has_reached(waiting_since + timeout),
-            stream.circuit_id,
-        ) {
-            (false, _) => Ok(()),
-            (true, Some(_)) => Err(StreamError::Timeout),
-            (true, None) => Err(self.obstacle),
-        }
-    }
-
     fn has_circuit_to(&self, instance: &OnionPublicKey) -> bool {
         (self.lanes.values()).any(|lane| lane.instance == *instance && lane.get_primary().is_some())
     }
@@ -452,8 +322,7 @@ impl Session {
         let mut needs_resume = HashMap::<_, bool>::new();
         for stream in self.streams.values() {
             if let Some(lane_id) = stream.lane_id {
-                *needs_resume.entry(lane_id).or_default() |=
-                    stream.may_resume && stream.circuit_id.is_none();
+                *needs_resume.entry(lane_id).or_default() |= stream.needs_resume();
             }
         }
         // The streams of a lost instance wait for a handshake with its successor.
@@ -548,44 +417,11 @@ impl Session {
         Ok(())
     }
 
-    /// A stream stays on its circuit until its lane has one. Without either, it borrows another lane's.
-    fn attach_streams(&mut self, awaits_lists: bool) {
-        let streams = self.streams.values_mut();
-        for stream in streams.filter(|stream| !awaits_lists || stream.instance.is_some()) {
-            let Some(lane) = stream.lane_id.map(|lane_id| &self.lanes[&lane_id]) else {
-                continue;
-            };
-            let borrow_circuit = || {
-                let lanes = self
-                    .lanes
-                    .values()
-                    .filter(|other| other.instance == lane.instance);
-                let mut circuits = lanes.filter_map(Lane::get_primary);
-                circuits.find(|_| stream.circuit_id.is_none() && stream.may_resume)
-            };
-            let Some((id, circuit)) = lane.get_primary().or_else(borrow_circuit) else {
-                continue;
-            };
-            if stream.circuit_id.replace(id) == Some(id) {
-                continue;
-            }
-            // Waiting for the service's confirmation would cost a round trip over seven links.
-            if stream.attach_count == 0 {
-                let _ = stream.commands.send(StreamCommand::ReplyEarly);
-            }
-            (stream.instance, stream.is_blocked) = (Some(lane.instance), false);
-            stream.attach_count += 1;
-            let label = self.lanes.values().find_map(|lane| lane.create_label(id));
-            let label = label.expect("a lane has the circuit");
-            let _ = stream
-                .commands
-                .send(StreamCommand::Attach(circuit.clone(), label));
-        }
-    }
-
     fn update_fetch(&mut self, clock: &mut Clock) {
         let needs_descriptor =
             |stream: &SessionStream| match stream.instance.or(self.current_instance) {
+                // An instance that stops rejects new streams, and its successor may be published.
+                Some(_) if stream.retry_time.is_some() => true,
                 Some(key) => self.instances[&key].may_be_outdated() && !self.has_circuit_to(&key),
                 None => true,
             };

@@ -87,7 +87,7 @@ pub fn handle_far_end_stop(state: &mut State, id: StreamId) {
 /// Keeps a stream that its far end may still have, since the server has to get a reset too.
 fn fail_stream(state: &mut State, id: StreamId, error: StreamError) {
     let stream = &mut state.streams[id];
-    let needs_reset = stream.is_pinned() && !stream.is_closing() && !error.proves_absence();
+    let needs_reset = stream.needs_reset(error);
     let Some(group_id) = stream.group_id.filter(|_| needs_reset) else {
         return finish_stream(state, id, Err(error));
     };

@@ -210,15 +210,6 @@ impl Engine {
                 &mut self.links,
                 &mut self.context,
             ),
-            CircuitCommand::CloseIfUnused => {
-                if self
-                    .forwarder
-                    .get_multiplexer(key)
-                    .is_some_and(|end| !end.has_streams())
-                {
-                    self.run_circuit_command(key, CircuitCommand::Close(TeardownReason::Finished));
-                }
-            }
             CircuitCommand::Join { inbound, reply } => self.forwarder.join_outbound_channel(
                 key,
                 inbound,

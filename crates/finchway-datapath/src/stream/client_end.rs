@@ -6,7 +6,7 @@ use finchway_protocol::{
     ProtocolError,
     extension::Extension,
     identity::Identity,
-    message::{StreamId, StreamMessage, StreamToken, Target},
+    message::{StreamId, StreamMessage, StreamToken, Target, TargetKind},
     reason::ResetReason,
 };
 
@@ -69,6 +69,7 @@ pub(crate) struct ClientEnd {
     /// Present until the stream first opens.
     request: Option<(Target, Vec<u8>)>,
     has_replied_early: bool,
+    is_for_descriptor: bool,
     /// Includes the time for which the host had been suspended.
     first_sent_at: Option<Instant>,
     /// The far end is known to have received everything below this offset.
@@ -94,6 +95,7 @@ impl ClientEnd {
             token,
             far_end: None,
             has_replied_early: success_reply.is_none(),
+            is_for_descriptor: target.kind == TargetKind::Descriptor,
             request: Some((target, success_reply.unwrap_or_default())),
             first_sent_at: None,
             confirmed_offset: 0,
@@ -102,6 +104,10 @@ impl ClientEnd {
             earlier_attachments: Vec::new(),
             attach_count: 0,
         }
+    }
+
+    pub fn is_for_descriptor(&self) -> bool {
+        self.is_for_descriptor
     }
 
     pub fn get_token(&self) -> StreamToken {

@@ -15,10 +15,11 @@ use crate::{
     history::ChannelName,
     memory::Permit,
     stream::{registry::Retention, token_scope::TokenScope},
+    table::Address,
 };
 
 /// Below the 30 s that a request waits for a circuit, so a client that has left fails no other's.
-const SLOT_RESERVATION_TIMEOUT: Duration = Duration::from_secs(20);
+pub const SLOT_RESERVATION_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(crate) struct FarEnd {
@@ -93,6 +94,12 @@ impl FarEnd {
             message,
             StreamMessage::Acknowledge { .. } | StreamMessage::Reset(_)
         );
+    }
+
+    pub fn record_attachment(&mut self, circuit: Option<Address>) {
+        if let Some(permit) = &mut self.permit {
+            permit.record_attachment(circuit);
+        }
     }
 
     pub fn record_departure(&mut self, channel: ChannelName, id: StreamId, sent_offset: u64) {

@@ -3,6 +3,7 @@
 mod closing;
 mod memory;
 mod saved;
+mod shutdown;
 mod timers;
 
 use std::{mem, time::Instant};
@@ -16,8 +17,8 @@ use finchway_protocol::{
 };
 
 pub(crate) use self::closing::EndingAction;
-use self::memory::BufferUsage;
 pub use self::saved::SavedStream;
+use self::{memory::BufferUsage, shutdown::Shutdown};
 use crate::{
     history::{Event, History, StreamChange, StreamOffsets, derive_stream_name},
     memory::{Charge, MemoryAccount},
@@ -47,7 +48,7 @@ pub(crate) struct StreamState {
     /// Since when the stream has been without a confirmed attachment.
     detached_since: Option<Instant>,
     ending: Ending,
-    shutdown_deadline: Option<Instant>,
+    shutdown: Option<Box<Shutdown>>,
     /// When a byte last left one of the buffers.
     last_progress_at: Instant,
     last_acknowledged_at: Instant,
@@ -84,7 +85,7 @@ impl StreamState {
             attachment: None,
             detached_since: Some(now),
             ending: Ending::OPEN,
-            shutdown_deadline: None,
+            shutdown: None,
             last_progress_at: now,
             last_acknowledged_at: now,
             is_acknowledgement_due: false,

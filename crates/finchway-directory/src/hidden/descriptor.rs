@@ -3,7 +3,7 @@
 //! ```text
 //! version (1) | blinded key (32) | revision (8) | salt (32) | outer layer | signature (64)
 //! outer layer, for all who know the name:  ephemeral key (32) | 16 slots (48 each) | inner layer | tag
-//! inner layer, for authorized clients:     instance key | entries | zeros | tag
+//! inner layer, for authorized clients:     instance key | entries | is withdrawn (1) | zeros | tag
 //! ```
 //!
 //! Every AES-GCM key depends on the fresh salt and seals one message, so the nonce is constant.
@@ -49,7 +49,16 @@ const PUBLIC_INNER_KEY: [u8; KEY_SIZE] = [0; KEY_SIZE];
 pub struct DescriptorContents {
     /// The key of the end-to-end handshake, which is new at each start of the service.
     pub instance_key: OnionPublicKey,
+    /// Empty in a withdrawal.
     pub entries: Vec<GatewayEntry>,
+}
+
+impl DescriptorContents {
+    fn encode(&self, is_withdrawn: bool) -> Result<Vec<u8>, SealError> {
+        let entries = GatewayList::try_from(self.entries.clone())
+            .map_err(|_| SealError::TooManyEntries(self.entries.len()))?;
+        Ok(encode_value(&(self.instance_key, entries, is_withdrawn)))
+    }
 }
 
 /// A descriptor with a valid signature. Clones share the bytes.
@@ -87,10 +96,21 @@ impl ServiceDescriptor {
         contents: &DescriptorContents,
         authorized_clients: Option<&[OnionPublicKey]>,
     ) -> Result<Self, SealError> {
-        let entries = GatewayList::try_from(contents.entries.clone())
-            .map_err(|_| SealError::TooManyEntries(contents.entries.len()))?;
-        let encoded_contents = encode_value(&(contents.instance_key, entries));
-        Self::seal_bytes(key, day, revision, encoded_contents, authorized_clients)
+        let contents = contents.encode(false)?;
+        Self::seal_bytes(key, day, revision, contents, authorized_clients)
+    }
+
+    /// Like [`Self::seal`], but states that the instance has stopped for good and has no streams.
+    /// A client of 0.4 ignores that, and learns from the entries' gateways that the service is absent.
+    pub fn seal_withdrawal(
+        key: &ServiceKey,
+        day: Day,
+        revision: u64,
+        contents: &DescriptorContents,
+        authorized_clients: Option<&[OnionPublicKey]>,
+    ) -> Result<Self, SealError> {
+        let contents = contents.encode(true)?;
+        Self::seal_bytes(key, day, revision, contents, authorized_clients)
     }
 
     pub(crate) fn seal_bytes(
@@ -175,11 +195,15 @@ impl ServiceDescriptor {
             None => (&PUBLIC_INNER_KEY[..], OpenError::NotAuthorized),
         };
         let contents = keys.derive_inner_cipher(inner_key).decrypt(inner_layer);
-        let (instance_key, entries): (_, GatewayList) =
+        let (instance_key, entries, is_withdrawn): (_, GatewayList, bool) =
             decode_value(&contents.ok_or(error)?).map_err(|_| OpenError::Malformed)?;
         Ok(DescriptorContents {
             instance_key,
-            entries: entries.into(),
+            entries: if is_withdrawn {
+                Vec::new()
+            } else {
+                entries.into()
+            },
         })
     }
 }

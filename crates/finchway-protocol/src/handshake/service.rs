@@ -270,7 +270,7 @@ mod tests {
         let compute_reply_length = |inner_length| {
             let reply = start_join(&key)
                 .responder
-                .answer_join(&vec![1; inner_length]);
+                .answer_join(&vec![1; inner_length].try_into().unwrap());
             reply.ok().map(|reply| reply.len())
         };
         assert!(compute_reply_length(0).is_some());

@@ -1,6 +1,6 @@
 //! What the circuits of hidden services need beyond other circuits.
 
-use finchway_datapath::{CircuitCommand, TokenScope};
+use finchway_datapath::{Address, CircuitCommand, TokenScope};
 use finchway_protocol::{
     frame::CircuitPurpose,
     handshake::{HandshakeReply, HandshakeRequest, HopKeys, ServiceInitiator},
@@ -54,8 +54,9 @@ impl Circuit {
         });
     }
 
-    /// Closes the circuit unless a stream is attached to it.
-    pub fn close_if_unused(&self) {
-        self.post_command(CircuitCommand::CloseIfUnused);
+    /// Returns the name under which [`Reservation::record_attachment`](crate::Reservation::record_attachment)
+    /// reports the circuit.
+    pub fn get_id(&self) -> Address {
+        self.get_address()
     }
 }

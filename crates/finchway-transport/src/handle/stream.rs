@@ -105,6 +105,11 @@ impl Stream {
             .post_to_stream(self.locator, StreamCommand::ReplyEarly);
     }
 
+    /// Returns whether the application is behind a socket, and so can write before the stream opens.
+    pub fn has_socket(&self) -> bool {
+        self.socket.is_some()
+    }
+
     /// Returns the next event, skipping those that a later [`Self::attach_to`] has made obsolete.
     /// Cancel-safe.
     pub async fn receive_event(&mut self) -> StreamEvent {
@@ -278,6 +283,16 @@ pub struct StreamAborter {
 impl StreamAborter {
     pub(crate) fn new(inboxes: Arc<Inboxes>, token: StreamToken) -> Self {
         Self { inboxes, token }
+    }
+
+    /// Resets the stream after the data that either end has accepted, as at a client's shutdown.
+    pub fn shut_down_stream(&self) {
+        (self.inboxes).post_to_stream(self.token, StreamCommand::ShutDown);
+    }
+
+    /// Gives the stream up if it has been detached for as long as a full far end keeps any.
+    pub fn close_if_expendable(&self) {
+        (self.inboxes).post_to_stream(self.token, StreamCommand::CloseIfExpendable);
     }
 
     /// `reason` may be an open failure, which a stream that has connected reports as a reset.

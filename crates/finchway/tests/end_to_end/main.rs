@@ -32,6 +32,7 @@ mod run;
 mod run_isolation;
 mod server_windows;
 mod service_commands;
+mod service_endings;
 mod signals;
 mod stall_limits;
 mod stalled_disk;

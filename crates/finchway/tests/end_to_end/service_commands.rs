@@ -16,7 +16,7 @@ use rustix::process::Signal;
 use crate::{applications::load_page, support::*};
 
 /// The first client visits, and the second hosts.
-fn start_network() -> Testnet {
+pub fn start_network() -> Testnet {
     Testnet::start(&["--relays=12", "--clients=2"])
 }
 
@@ -27,11 +27,11 @@ pub fn create_node_command(node: &ManifestEntry, subcommand: &str, arguments: &[
     command
 }
 
-fn list_services(node: &ManifestEntry) -> Vec<ServiceStatus> {
+pub fn list_services(node: &ManifestEntry) -> Vec<ServiceStatus> {
     serde_json::from_value(fetch_status(node)["client"]["services"].take()).unwrap()
 }
 
-fn wait_until_published(node: &ManifestEntry) -> String {
+pub fn wait_until_published(node: &ManifestEntry) -> String {
     wait_until("the service is published", || {
         list_services(node)[0].is_published
     });
@@ -44,13 +44,13 @@ fn restart_client(node: &ManifestEntry) -> BackgroundProcess {
 }
 
 /// A running `finchway serve`. Dropping it stops it.
-struct Session {
+pub struct Session {
     process: Child,
-    hostname: String,
+    pub hostname: String,
 }
 
 impl Session {
-    fn start(node: &ManifestEntry, arguments: &[&str]) -> Self {
+    pub fn start(node: &ManifestEntry, arguments: &[&str]) -> Self {
         let mut command = create_node_command(node, "serve", arguments);
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let mut line = String::new();
@@ -60,6 +60,10 @@ impl Session {
         let session = Self { process, hostname };
         assert_eq!(line.len(), 56 + ".finch\n".len(), "{line}");
         session
+    }
+
+    pub fn wait_for_exit(mut self) {
+        self.process.wait().unwrap();
     }
 }
 

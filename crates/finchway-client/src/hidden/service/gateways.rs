@@ -83,7 +83,7 @@ impl GatewayKeeper {
         }
     }
 
-    pub async fn keep_gateways(mut self) {
+    pub async fn keep_gateways(&mut self) {
         let mut authorized_clients = self.state.authorized_clients.subscribe();
         let mut rules = self.node.watch_rules();
         loop {

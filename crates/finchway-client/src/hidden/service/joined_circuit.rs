@@ -13,11 +13,13 @@ use finchway_protocol::{
 use finchway_transport::{Circuit, CircuitEvent};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{RESET_DELIVERY_DELAY, ServiceState, streams::CircuitShare};
+use super::{ServiceState, streams::CircuitShare};
 use crate::hidden::HiddenNode;
 
 /// For the client's first message, and for the streams of one that is not authorized.
 const AUTHORIZATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a circuit beyond the service's limit has for opening or resuming a stream.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a circuit outlasts its gateway's entry. Its client moves the streams meanwhile.
 const RETIRED_GATEWAY_TIMEOUT: Duration = Duration::from_mins(10);
 /// The interval at which a list of gateways that exceeds its allowance is reconsidered.
@@ -34,25 +36,43 @@ pub struct JoinedCircuit {
 
 impl JoinedCircuit {
     pub async fn serve_client(self) {
+        self.state.has_had_client.store(true, Ordering::Relaxed);
+        let mut client = None;
         let serve = async {
-            let client = self.receive_client().await?;
+            let key = *client.insert(self.receive_client().await?);
             tokio::select! {
-                () = self.answer_streams(client) => {}
-                () = self.announce_gateways(client) => {}
+                () = self.answer_streams(key) => {}
+                () = self.announce_gateways(key) => {}
                 // No announcement crosses the gateway, so the client learns of it by the teardown.
                 Some(_) = self.circuit.wait_draining() => {}
             }
-            // A request that is dropped would be refused for good. These wait for their client's resume.
-            self.circuit.close();
-            self.answer_streams(client).await;
             Some(())
         };
-        let is_withdrawn = self.state.stop.run_until_cancelled(serve).await.is_none();
-        // While the circuit stays, its client sends new streams here and not to the next instance.
-        if is_withdrawn && self.state.has_resets_to_deliver.load(Ordering::SeqCst) {
-            let _ = timeout(RESET_DELIVERY_DELAY, self.answer_streams(None)).await;
+        tokio::select! {
+            _ = serve => {}
+            () = self.wait_for_refusal() => {}
+            () = self.state.stopped.cancelled() => {}
         }
+        // A request that is dropped would be refused for good. These wait for their client's resume.
         self.circuit.close();
+        if let Some(client) = client {
+            self.answer_streams(client).await;
+        }
+    }
+
+    fn request_admission(&self) -> bool {
+        let group = &self.state.groups[usize::from(self.entry.group)];
+        group.admit_circuit(&self.circuit, &self.state.streams)
+    }
+
+    /// Returns only if the service is full, and the circuit has got no stream in time.
+    async fn wait_for_refusal(&self) {
+        if !self.request_admission() {
+            sleep(ADMISSION_TIMEOUT).await;
+        }
+        if self.request_admission() {
+            std::future::pending().await
+        }
     }
 
     /// Returns the key that the client has proved, if any, or `None` if its first message is invalid.
@@ -67,9 +87,11 @@ impl JoinedCircuit {
     }
 
     async fn answer_streams(&self, client: Option<OnionPublicKey>) {
-        let share = CircuitShare::default();
+        let share = CircuitShare::new(self.circuit.get_id());
         while let Ok(CircuitEvent::StreamRequested(stream)) = self.circuit.receive_event().await {
-            self.state.open_stream(&self.node, stream, client, &share);
+            if self.state.open_stream(&self.node, stream, client, &share) {
+                self.request_admission();
+            }
         }
     }
 

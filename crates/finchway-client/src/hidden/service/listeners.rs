@@ -1,15 +1,8 @@
-//! Keeps listening circuits at one gateway, and limits a service's circuits at each guard.
+//! Keeps listening circuits at one gateway.
 //!
 //! Every join uses up one listening circuit, so their supply is the service's rate limit.
 
-use std::{
-    collections::VecDeque,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use finchway_protocol::{
     frame::CircuitPurpose,
@@ -21,11 +14,11 @@ use finchway_transport::{Circuit, CircuitEvent};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep},
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{ServiceState, joined_circuit::JoinedCircuit};
+use super::{ServiceState, circuit_group::CircuitGroup, joined_circuit::JoinedCircuit};
 use crate::hidden::{
     HiddenNode,
     builder::{HopFailure, ShortRoute},
@@ -33,91 +26,10 @@ use crate::hidden::{
     compute_build_delay,
 };
 
-const LISTENER_COUNT: usize = 8;
-
-/// 20 builds a second per guard, after a burst that fills both of its gateways.
-const BUILD_INTERVAL: Duration = Duration::from_millis(50);
-const BUILD_BURST: u32 = 2 * LISTENER_COUNT as u32;
-
-/// A relay admits one circuit per 3,584 bytes/s, and a node's services take an eighth of those.
-/// Otherwise a client could fill the guard, and then find it by its refusals.
-const GUARD_WEIGHT_PER_CIRCUIT: u64 = 8 * 3584;
-const MIN_CIRCUIT_LIMIT: usize = 64;
-/// A client has had no time to open a stream on a younger circuit.
-const MIN_EVICTION_AGE: Duration = Duration::from_secs(2);
+pub const LISTENER_COUNT: usize = 8;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
-
-/// A service's circuits through one guard.
-#[derive(Default)]
-pub struct CircuitGroup {
-    /// The earliest time for the next build. Builds wait in order for this lock.
-    build_time: tokio::sync::Mutex<Option<Instant>>,
-    /// Each circuit and build holds a clone.
-    permit: Arc<()>,
-    circuit_limit: AtomicUsize,
-    /// The next candidate for eviction first.
-    joined: Mutex<VecDeque<(Instant, Weak<Circuit>)>>,
-}
-
-impl CircuitGroup {
-    /// Each of `service_count` services has its own part, so that a flood of one does not exclude the others.
-    pub fn set_guard_weight(&self, weight: u64, service_count: usize) {
-        let limit = (weight / GUARD_WEIGHT_PER_CIRCUIT) as usize / service_count.max(1);
-        self.circuit_limit.store(limit, Ordering::Relaxed);
-    }
-
-    pub fn count_joined(&self) -> usize {
-        let joined = self.joined.lock();
-        joined
-            .iter()
-            .filter(|(_, circuit)| circuit.strong_count() > 0)
-            .count()
-    }
-
-    /// Returns once the rate and the limit permit another circuit. At the limit, it closes joined
-    /// circuits without streams, oldest first.
-    async fn acquire_permit(&self) -> Arc<()> {
-        let mut build_time = self.build_time.lock().await;
-        let now = Instant::now();
-        let earliest = now.checked_sub(BUILD_INTERVAL * BUILD_BURST).unwrap_or(now);
-        let time = build_time.map_or(earliest, |time| time.max(earliest));
-        sleep_until(time).await;
-        let get_limit = || {
-            self.circuit_limit
-                .load(Ordering::Relaxed)
-                .max(MIN_CIRCUIT_LIMIT)
-        };
-        while Arc::strong_count(&self.permit) > get_limit() {
-            self.evict_next_circuit();
-            sleep(BUILD_INTERVAL).await;
-        }
-        *build_time = Some(time + BUILD_INTERVAL);
-        self.permit.clone()
-    }
-
-    fn evict_next_circuit(&self) {
-        let mut joined = self.joined.lock();
-        joined.retain(|(_, circuit)| circuit.strong_count() > 0);
-        if let Some(entry) = joined.pop_front() {
-            if let Some(circuit) = entry
-                .1
-                .upgrade()
-                .filter(|_| entry.0.elapsed() >= MIN_EVICTION_AGE)
-            {
-                circuit.close_if_unused();
-            }
-            joined.push_back(entry);
-        }
-    }
-
-    fn add_joined(&self, circuit: &Arc<Circuit>) {
-        let mut joined = self.joined.lock();
-        joined.retain(|(_, circuit)| circuit.strong_count() > 0);
-        joined.push_back((Instant::now(), Arc::downgrade(circuit)));
-    }
-}
 
 /// The failures of the builds over one route since its latest success.
 #[derive(Default)]
@@ -250,9 +162,7 @@ impl Listeners {
             let transcript_hash = keys.transcript_hash;
             circuit.send_message(ControlMessage::Accept(reply));
             circuit.become_far_end(keys, self.state.token_scope);
-            let circuit = Arc::new(circuit);
-            group.add_joined(&circuit);
-            let route = list_identities(&*self.route.lock());
+            let (circuit, route) = (Arc::new(circuit), list_identities(&*self.route.lock()));
             (self.state.joined_routes.lock()).push((route, Arc::downgrade(&circuit)));
             let joined = JoinedCircuit {
                 node: self.node.clone(),
@@ -277,7 +187,7 @@ impl Listeners {
                     None
                 }
             };
-            let permit = group.acquire_permit().await;
+            let permit = group.acquire_permit(&self.state.streams).await;
             let route = self.route.lock().clone();
             let result = self
                 .node

@@ -16,7 +16,11 @@ use finchway_directory::{
 use finchway_protocol::{
     frame::CircuitPurpose, handshake::OnionPublicKey, identity::Identity, service::GatewayEntry,
 };
-use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures_util::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, join_all},
+    stream::FuturesUnordered,
+};
 use rand::{RngExt, seq::SliceRandom};
 use tokio::time::{Instant, sleep};
 
@@ -44,6 +48,8 @@ const MAX_RETRY_FRACTION: f64 = 0.1;
 const MAX_EXPECTED_CONFLICTS: u32 = 3;
 /// The delay of the next revision after those, as a fraction of the check interval.
 const CONFLICT_DELAY_FRACTION: f64 = 0.5;
+/// A failure makes the next attempt prefer another upload route.
+const WITHDRAWAL_ATTEMPT_COUNT: usize = 3;
 
 pub struct UploadRoute {
     pub group: usize,
@@ -129,7 +135,7 @@ impl Publisher {
         }
     }
 
-    pub async fn keep_published(mut self) {
+    pub async fn keep_published(&mut self) {
         let mut gateways = self.state.gateways.subscribe();
         loop {
             let current = gateways.borrow_and_update().clone();
@@ -157,6 +163,66 @@ impl Publisher {
         }
     }
 
+    /// Replaces this instance's descriptors with ones that state its stop. A store that holds another
+    /// descriptor keeps that, since it may be a successor's.
+    pub async fn publish_withdrawal(mut self) {
+        self.exchanges.clear();
+        let Ok(view) = self.node.get_view() else {
+            return;
+        };
+        let (contents, mut withdrawals) = (self.create_contents(), Vec::new());
+        for (&day, edition) in &self.editions {
+            let Some(descriptor) = &edition.descriptor else {
+                continue;
+            };
+            let withdrawal = ServiceDescriptor::seal_withdrawal(
+                &self.state.key,
+                day,
+                descriptor.get_revision().saturating_add(1),
+                &contents,
+                self.authorized_clients.as_deref(),
+            );
+            let withdrawal = Arc::new(withdrawal.expect("the same contents have been sealed"));
+            for store in edition
+                .stores
+                .keys()
+                .filter_map(|store| view.get_relay(store))
+            {
+                let (node, state, withdrawal) =
+                    (self.node.clone(), self.state.clone(), withdrawal.clone());
+                let exchange = move |is_check| {
+                    let (node, state) = (node.clone(), state.clone());
+                    exchange_with_store(
+                        node,
+                        state,
+                        day,
+                        store.clone(),
+                        withdrawal.clone(),
+                        is_check,
+                    )
+                };
+                withdrawals.push(async move {
+                    for _ in 0..WITHDRAWAL_ATTEMPT_COUNT {
+                        if let Ok(answer) = exchange(true).await.answer
+                            && (answer.descriptor.as_ref() != Some(descriptor)
+                                || exchange(false).await.answer.is_ok())
+                        {
+                            return;
+                        }
+                    }
+                });
+            }
+        }
+        join_all(withdrawals).await;
+    }
+
+    fn create_contents(&self) -> DescriptorContents {
+        DescriptorContents {
+            instance_key: self.state.instance_key.get_public_key(),
+            entries: self.entries.clone(),
+        }
+    }
+
     fn update_editions(&mut self, view: &Arc<NetworkView>) {
         let (days, today, now) = (view.get_upload_days(), view.get_day(), Instant::now());
         // The first upload for an adjacent day is delayed, or a store could link a service's blinded keys
@@ -166,6 +232,7 @@ impl Publisher {
         let max_delay = Duration::from_secs(elapsed_seconds.min(day_seconds - elapsed_seconds) / 2);
         self.check_interval = view.get_store_check_interval();
         self.editions.retain(|day, _| days.contains(day));
+        let contents = self.create_contents();
         for day in days {
             let edition = self.editions.entry(day).or_insert_with(|| Edition {
                 descriptor: None,
@@ -182,10 +249,6 @@ impl Publisher {
                 || (day == today && edition.descriptor.is_none())
             {
                 edition.revision = edition.revision.saturating_add(1);
-                let contents = DescriptorContents {
-                    instance_key: self.state.instance_key.get_public_key(),
-                    entries: self.entries.clone(),
-                };
                 let clients = self.authorized_clients.as_deref();
                 let descriptor = ServiceDescriptor::seal(
                     &self.state.key,

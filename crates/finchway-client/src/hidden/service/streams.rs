@@ -1,16 +1,19 @@
-//! Connects a service's streams to their local addresses, and knows the client of each.
+//! Admits a service's streams, connects them to their local addresses, and knows the client and circuit of each.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::HashSet, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use finchway_protocol::{handshake::OnionPublicKey, message::TargetKind, reason::ResetReason};
+use finchway_protocol::{
+    handshake::OnionPublicKey, message::TargetKind, reason::ResetReason, stream::RESUME_WINDOW,
+};
 use finchway_transport::{
-    Pacing, PendingStream, Reservation, StreamAborter, tcp_socket::connect_destination,
+    Address, Pacing, PendingStream, Reservation, SLOT_RESERVATION_TIMEOUT, StreamAborter,
+    tcp_socket::connect_destination,
 };
 use parking_lot::Mutex;
 use slab::Slab;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::ServiceState;
+use super::{CircuitGroup, ServiceState};
 use crate::hidden::HiddenNode;
 
 /// Ends before the client's own timeout.
@@ -22,40 +25,108 @@ const MAX_STREAM_COUNT: usize = 1000;
 /// node's own streams therefore find memory, however many a service's clients open.
 const MEMORY_PER_STREAM: u64 = 256 * 1024;
 
+const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
 /// Whoever has a stream's token can resume it, so a stream must end with its client's authorization.
 #[derive(Clone, Default)]
 pub struct StreamRegistry(Arc<Mutex<Slab<OwnedStream>>>);
 
-/// The key that the stream's client has proved, if any.
-type OwnedStream = (Option<OnionPublicKey>, StreamAborter);
+struct OwnedStream {
+    /// The key that the stream's client has proved, if any.
+    client: Option<OnionPublicKey>,
+    aborter: StreamAborter,
+    share: CircuitShare,
+    /// The present or latest one.
+    circuit: Address,
+    detached_since: Option<Instant>,
+}
 
 struct Registration {
     registry: StreamRegistry,
     index: usize,
-    _circuit: CircuitShare,
 }
 
-/// Each stream that a circuit has opened holds a clone, also after a move.
-pub(super) type CircuitShare = Arc<()>;
+/// A circuit's name. Each stream that the circuit has opened holds a clone, also after a move.
+pub(super) type CircuitShare = Arc<Address>;
 
 impl StreamRegistry {
     pub fn count_streams(&self) -> usize {
         self.0.lock().len()
     }
 
+    /// Includes the circuits that streams have just lost, since their resumes will need as many.
+    pub fn list_used_circuits(&self) -> HashSet<Address> {
+        self.list_circuits_without(None)
+    }
+
     /// Resets the streams whose client `is_affected`, and returns their number.
     pub fn abort_streams(&self, is_affected: impl Fn(Option<&OnionPublicKey>) -> bool) -> usize {
         let streams = self.0.lock();
-        let affected = streams
-            .iter()
-            .filter(|(_, (client, _))| is_affected(client.as_ref()));
+        let affected = (streams.iter()).filter(|(_, stream)| is_affected(stream.client.as_ref()));
         affected
-            .map(|(_, (_, aborter))| aborter.abort_stream(ResetReason::ConnectionReset))
+            .map(|(_, stream)| stream.aborter.abort_stream(ResetReason::ConnectionReset))
             .count()
+    }
+
+    /// Resets each stream after its data, and returns once all have ended.
+    pub async fn shut_down_streams(&self) {
+        (self.0.lock().iter()).for_each(|(_, stream)| stream.aborter.shut_down_stream());
+        while self.count_streams() > 0 {
+            sleep(SHUTDOWN_POLL_INTERVAL).await;
+        }
+    }
+
+    fn register_stream(
+        &self,
+        stream: &PendingStream,
+        client: Option<OnionPublicKey>,
+        share: &CircuitShare,
+    ) -> Registration {
+        let index = self.0.lock().insert(OwnedStream {
+            client,
+            aborter: stream.create_aborter(),
+            share: share.clone(),
+            circuit: **share,
+            detached_since: None,
+        });
+        let registry = self.clone();
+        Registration { registry, index }
+    }
+
+    fn list_circuits_without(&self, stream_index: Option<usize>) -> HashSet<Address> {
+        let (streams, now) = (self.0.lock(), Instant::now());
+        let users = streams.iter().filter(|(index, stream)| {
+            Some(*index) != stream_index
+                && (stream.detached_since).is_none_or(|time| now - time < SLOT_RESERVATION_TIMEOUT)
+        });
+        users.map(|(_, stream)| stream.circuit).collect()
+    }
+
+    /// Gives up the stream that has been detached for longest, if that is for as long as a full far end
+    /// keeps any, and its circuit holds more than `min_share` streams. Returns whether there was one.
+    fn close_expendable_stream(&self, min_share: usize) -> bool {
+        let (mut streams, now) = (self.0.lock(), Instant::now());
+        let candidates = streams.iter_mut().filter(|(_, stream)| {
+            (stream.detached_since).is_some_and(|time| now - time >= RESUME_WINDOW)
+                && Arc::strong_count(&stream.share) > min_share
+        });
+        let Some((_, stream)) = candidates.min_by_key(|(_, stream)| stream.detached_since) else {
+            return false;
+        };
+        stream.aborter.close_if_expendable();
+        // It remains while its server reads what was received, and another one is the next candidate.
+        stream.detached_since = Some(now - SLOT_RESERVATION_TIMEOUT);
+        true
     }
 }
 
-impl Reservation for Registration {}
+impl Reservation for Registration {
+    fn record_attachment(&mut self, circuit: Option<Address>) {
+        let stream = &mut self.registry.0.lock()[self.index];
+        stream.circuit = circuit.unwrap_or(stream.circuit);
+        stream.detached_since = circuit.is_none().then(Instant::now);
+    }
+}
 
 impl Drop for Registration {
     fn drop(&mut self) {
@@ -64,63 +135,94 @@ impl Drop for Registration {
 }
 
 impl ServiceState {
+    /// Returns whether it has admitted `stream`.
     pub(super) fn open_stream(
         &self,
         node: &HiddenNode,
         stream: PendingStream,
         client: Option<OnionPublicKey>,
         circuit: &CircuitShare,
-    ) {
-        // Registered before the checks, so that a concurrent revocation cannot miss the stream.
-        let index = self
-            .streams
-            .0
-            .lock()
-            .insert((client, stream.create_aborter()));
-        let registry = self.streams.clone();
-        let registration = Registration {
-            registry,
-            index,
-            _circuit: circuit.clone(),
-        };
+    ) -> bool {
+        // Registered before the checks, so that a concurrent revocation or stop cannot miss the stream.
+        let registration = self.streams.register_stream(&stream, client, circuit);
+        let result = self.find_address(&stream, client).and_then(|address| {
+            self.check_stream_limit(node, circuit)?;
+            self.check_circuit_limit(&registration, circuit)?;
+            Ok(address)
+        });
+        match result {
+            Ok(address) => {
+                drop((node.tasks).spawn_task(connect_stream(stream, address, registration)))
+            }
+            Err(reason) => stream.reject(reason),
+        }
+        result.is_ok()
+    }
+
+    fn find_address(
+        &self,
+        stream: &PendingStream,
+        client: Option<OnionPublicKey>,
+    ) -> Result<SocketAddr, ResetReason> {
+        // The client then looks for a successor, and repeats its request there.
         if self.stop.is_cancelled() {
-            return stream.reject(ResetReason::ConnectionRefused);
+            return Err(ResetReason::Busy);
         }
         if !self.is_authorized(client.as_ref()) || stream.target.kind != TargetKind::Connect {
-            return stream.reject(ResetReason::NotPermitted);
+            return Err(ResetReason::NotPermitted);
         }
         let address = self.ports.lock().get(&stream.target.port).copied();
-        let Some(address) = address else {
-            return stream.reject(ResetReason::ConnectionRefused);
-        };
-        let data_path = &node.shared.data_path;
-        let load = data_path.get_load();
+        address.ok_or(ResetReason::ConnectionRefused)
+    }
+
+    fn check_stream_limit(
+        &self,
+        node: &HiddenNode,
+        circuit: &CircuitShare,
+    ) -> Result<(), ResetReason> {
+        let load = node.shared.data_path.get_load();
         let memory_share = load.max_queue_memory / node.services.lock().len().max(1) as u64;
         let limit = MAX_STREAM_COUNT.min((memory_share / MEMORY_PER_STREAM) as usize + 1);
         // A circuit to a public service gets only as many streams as stay free for others.
         let earlier_count = Arc::strong_count(circuit) - 2;
         let reserved_count =
             usize::from(self.authorized_clients.borrow().is_none()) * earlier_count;
-        if self.streams.count_streams() + reserved_count > limit || load.lacks_stream_memory {
-            data_path.close_expendable_streams();
-            return stream.reject(ResetReason::Overloaded);
+        if self.streams.count_streams() + reserved_count <= limit && !load.lacks_stream_memory {
+            Ok(())
+        } else if self.streams.close_expendable_stream(reserved_count) {
+            Err(ResetReason::Busy)
+        } else {
+            Err(ResetReason::Overloaded)
         }
-        node.tasks.spawn_task(async move {
-            let connect = connect_destination(address, None, Default::default());
-            match timeout(CONNECT_TIMEOUT, connect).await {
-                Ok(Ok(socket)) => {
-                    if let Err(error) =
-                        stream.accept(socket, Pacing::Unpaced, Box::new(registration))
-                    {
-                        tracing::debug!("cannot hand a service's socket to the data path: {error}");
-                    }
-                }
-                Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {
-                    stream.reject(ResetReason::ConnectionRefused)
-                }
-                // Other causes would describe the service's host and network.
-                Ok(Err(_)) | Err(_) => stream.reject(ResetReason::HostUnreachable),
+    }
+
+    /// A circuit's first stream needs a slot that no other stream uses, or needs for its resume.
+    fn check_circuit_limit(
+        &self,
+        registration: &Registration,
+        circuit: &Address,
+    ) -> Result<(), ResetReason> {
+        let limit = self.groups.iter().map(CircuitGroup::get_limit).sum();
+        let has_slot = self.streams.count_streams() <= limit || {
+            let used_circuits = self.streams.list_circuits_without(Some(registration.index));
+            used_circuits.len() < limit || used_circuits.contains(circuit)
+        };
+        has_slot.then_some(()).ok_or(ResetReason::Busy)
+    }
+}
+
+async fn connect_stream(stream: PendingStream, address: SocketAddr, registration: Registration) {
+    let connect = connect_destination(address, None, Default::default());
+    match timeout(CONNECT_TIMEOUT, connect).await {
+        Ok(Ok(socket)) => {
+            if let Err(error) = stream.accept(socket, Pacing::Unpaced, Box::new(registration)) {
+                tracing::debug!("cannot hand a service's socket to the data path: {error}");
             }
-        });
+        }
+        Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {
+            stream.reject(ResetReason::ConnectionRefused)
+        }
+        // Other causes would describe the service's host and network.
+        Ok(Err(_)) | Err(_) => stream.reject(ResetReason::HostUnreachable),
     }
 }

@@ -17,6 +17,8 @@ use crate::{
 pub struct Instance {
     /// Each with the failure of its latest join, if that has failed at or behind the gateway.
     entries: Vec<(GatewayEntry, Option<EntryFailure>)>,
+    /// The instance has stopped for good, so it gets no entries any more.
+    is_withdrawn: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -27,8 +29,20 @@ struct EntryFailure {
 }
 
 impl Instance {
+    pub fn record_withdrawal(&mut self) {
+        self.entries.clear();
+        self.is_withdrawn = true;
+    }
+
+    pub fn is_withdrawn(&self) -> bool {
+        self.is_withdrawn
+    }
+
     /// Returns whether one of `entries` is new.
     pub fn set_entries(&mut self, entries: Vec<GatewayEntry>) -> bool {
+        if self.is_withdrawn {
+            return false;
+        }
         let has_new_entry = entries.iter().any(|entry| !self.has_entry(entry));
         let add_failure = |entry| {
             let known = self.entries.iter().find(|(known, _)| *known == entry);

@@ -38,6 +38,9 @@ const MAX_IMPROVEMENT_DELAY: Duration = Duration::from_mins(10);
 const MIN_USEFUL_AGE: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// A full service closes new standbys. Each further attempt takes a listening circuit that a resume may need.
+const MIN_STANDBY_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_STANDBY_RETRY_DELAY: Duration = Duration::from_mins(2);
 /// Above the identifiers of the pool's circuits, beside which `finchway streams` shows these.
 const FIRST_LABEL_ID: CircuitId = 1_000_000_000;
 
@@ -124,6 +127,9 @@ pub struct Lane {
     stall_timeout: Duration,
     failure_count: u32,
     retry_time: Instant,
+    /// The circuits in a row that closed early beside a sound primary, and the time for the next standby.
+    rejected_standby_count: u32,
+    standby_retry_time: Instant,
     /// The builds for a better standby since the latest loss of a circuit, and the time for the next.
     improvement_count: u32,
     improvement_time: Instant,
@@ -143,6 +149,8 @@ impl Lane {
             stall_timeout: INITIAL_STALL_TIMEOUT,
             failure_count: 0,
             retry_time: now,
+            rejected_standby_count: 0,
+            standby_retry_time: now,
             improvement_count: 0,
             improvement_time: now,
         }
@@ -206,19 +214,27 @@ impl Lane {
     }
 
     pub fn remove_circuit(&mut self, id: CircuitId, now: Instant) {
+        let was_primary = self.circuits.first().is_some_and(|first| first.id == id);
         let circuit = self
             .circuits
             .extract_if(.., |circuit| circuit.id == id)
             .next();
-        let was_useful = circuit.is_some_and(|circuit| {
-            circuit.handle.is_some() && now - circuit.start_time >= MIN_USEFUL_AGE
-        });
-        match was_useful {
-            true => {
-                self.improvement_count = 0;
-                self.reset_backoff(now);
-            }
-            false => self.record_failure(now),
+        let joined_circuit = circuit.filter(|circuit| circuit.handle.is_some());
+        let age = joined_circuit.map(|circuit| now - circuit.start_time);
+        if age.is_some_and(|age| age >= MIN_USEFUL_AGE) {
+            (self.improvement_count, self.rejected_standby_count) = (0, 0);
+            self.standby_retry_time = now;
+            return self.reset_backoff(now);
+        }
+        self.record_failure(now);
+        if age.is_some() && !was_primary && self.has_sound_primary() {
+            self.rejected_standby_count += 1;
+            self.standby_retry_time = now
+                + compute_retry_delay(
+                    self.rejected_standby_count,
+                    MIN_STANDBY_RETRY_DELAY,
+                    MAX_STANDBY_RETRY_DELAY,
+                );
         }
     }
 
@@ -287,7 +303,7 @@ impl Lane {
             );
             self.circuits
                 .retain(|circuit| !needless.contains(&circuit.id));
-        } else if self.circuits.first().is_some_and(LaneCircuit::is_sound) {
+        } else if self.has_sound_primary() {
             self.circuits.retain(|circuit| !circuit.is_obsolete);
         }
         if let [primary, standby, ..] = &self.circuits[..]
@@ -296,6 +312,10 @@ impl Lane {
         {
             handles.0.set_standby(handles.1);
         }
+    }
+
+    fn has_sound_primary(&self) -> bool {
+        self.circuits.first().is_some_and(LaneCircuit::is_sound)
     }
 
     fn has_sound_pair(&self) -> bool {
@@ -313,7 +333,10 @@ impl Lane {
     }
 
     pub fn needs_build(&self, clock: &mut Clock) -> bool {
-        if !self.is_used || self.circuits.len() >= MAX_CIRCUIT_COUNT {
+        if !self.is_used
+            || self.circuits.len() >= MAX_CIRCUIT_COUNT
+            || (self.has_sound_primary() && !clock.has_reached(self.standby_retry_time))
+        {
             return false;
         }
         if let [primary, standby, ..] = &self.circuits[..]

@@ -23,9 +23,9 @@ impl Session {
     pub(super) fn set_blocking(&mut self, id: StreamId, is_blocked: bool, now: Instant) {
         let stream = self.streams.get_mut(&id).expect("the stream exists");
         let mut lanes = self.lanes.iter_mut();
-        let Some((lane_id, lane)) =
-            lanes.find(|(_, lane)| lane.has_circuit(stream.circuit_id) && lane.is_shared())
-        else {
+        let Some((lane_id, lane)) = lanes.find(|(_, lane)| {
+            lane.has_circuit(stream.lifecycle.get_circuit_id()) && lane.is_shared()
+        }) else {
             return;
         };
         stream.is_blocked = is_blocked;
@@ -51,7 +51,8 @@ impl Session {
             && lane.instance == instance
         {
             if lane.is_bulk == is_bulk {
-                is_blocked = stream.is_blocked && lane.has_circuit(stream.circuit_id);
+                is_blocked =
+                    stream.is_blocked && lane.has_circuit(stream.lifecycle.get_circuit_id());
                 if !is_blocked {
                     return;
                 }

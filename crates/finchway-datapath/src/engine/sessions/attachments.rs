@@ -97,6 +97,9 @@ impl Sessions {
         let is_resume_request = matches!(stream.side, Side::Client(_)) && stream.epoch > 0;
         stream.traffic.record_attachment();
         stream.attachment = Some(attachment);
+        if let Side::Far(far_end) = &mut stream.side {
+            far_end.record_attachment(Some(context.to_address(channel)));
+        }
         let change = StreamChange::Attached {
             channel: forwarder[channel].name,
             epoch: stream.epoch,
@@ -120,6 +123,7 @@ impl Sessions {
         if let Side::Far(far_end) = &mut stream.side {
             let channel = forwarder[attachment.channel].name;
             far_end.record_departure(channel, attachment.id, stream.sender.get_next_offset());
+            far_end.record_attachment(None);
         }
         let credit = attachment.compute_remaining_credit(&stream.receiver);
         if let Some(multiplexer) = forwarder.get_multiplexer(attachment.channel) {

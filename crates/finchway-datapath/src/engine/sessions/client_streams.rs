@@ -51,12 +51,13 @@ impl Sessions {
             success_reply,
             context.now,
         );
+        let is_rejected = self.is_resetting_streams && !end.is_for_descriptor();
         let mut stream = StreamState::new(locator, Side::Client(Box::new(end)), context.now);
         stream.connection = Some(Connection::new(io, Pacing::Unpaced));
         stream.sender.push_data(&early_data);
         stream.sender.hold_end(true);
         if let Some(key) = self.insert_stream(stream, forwarder, context)
-            && self.is_resetting_streams
+            && is_rejected
         {
             self.close_stream(key, Err(ResetReason::ConnectionReset), forwarder, context);
         }

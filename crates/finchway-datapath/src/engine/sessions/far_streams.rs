@@ -41,6 +41,8 @@ impl Sessions {
             return;
         };
         far_end.permit = Some(permit);
+        let channel = stream.attachment.as_ref().map(|to| to.channel);
+        far_end.record_attachment(channel.map(|channel| context.to_address(channel)));
         stream.connection = Some(connection);
         if self.register_connection(key, forwarder, context) {
             self.deliver_stream_data(key, forwarder, context);
@@ -270,16 +272,25 @@ impl Sessions {
 
     pub fn close_expendable_streams(&mut self, forwarder: &mut Forwarder, context: &mut Context) {
         for key in self.streams.collect_key_slice(0, 1) {
-            if self.streams[key].is_drain_expendable(context.now) {
-                self.evict_stream(key, EvictionReason::DrainTimeout, forwarder, context);
-            } else if self.streams[key].is_expendable(context.now) {
-                self.fail_stream(
-                    key,
-                    self.streams[key].get_expiry_reason(),
-                    forwarder,
-                    context,
-                );
-            }
+            self.close_if_expendable(key, forwarder, context);
+        }
+    }
+
+    pub(super) fn close_if_expendable(
+        &mut self,
+        key: StreamKey,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
+        if self.streams[key].is_drain_expendable(context.now) {
+            self.evict_stream(key, EvictionReason::DrainTimeout, forwarder, context);
+        } else if self.streams[key].is_expendable(context.now) {
+            self.fail_stream(
+                key,
+                self.streams[key].get_expiry_reason(),
+                forwarder,
+                context,
+            );
         }
     }
 }

@@ -437,8 +437,11 @@ impl Sessions {
         if stream.has_drain_timed_out(now) {
             return self.evict_stream(key, EvictionReason::DrainTimeout, forwarder, context);
         }
-        if self.is_resetting_streams && stream.update_shutdown(now) {
-            return self.discard_stream(key, ResetReason::ConnectionReset, forwarder, context);
+        if self.is_resetting_streams {
+            stream.start_shutdown(now);
+        }
+        if let Some(reason) = stream.update_shutdown(now) {
+            return self.discard_stream(key, reason, forwarder, context);
         }
         // Only a receipt is missing, which is not worth the wait for another circuit.
         if self.is_resetting_streams

@@ -57,7 +57,7 @@ impl StreamState {
             ending,
             attachment: _,
             // Only a client has this.
-            shutdown_deadline: _,
+            shutdown: _,
             // These affect only speed and memory.
             traffic: _,
             last_progress_at: _,

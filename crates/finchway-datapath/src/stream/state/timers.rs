@@ -8,16 +8,13 @@ use finchway_protocol::{
 };
 
 use super::{Side, StreamState};
-use crate::stream::ending::{Ending, EndingEvent, PeerState};
+use crate::stream::ending::{Ending, EndingEvent};
 
 /// A client looks for its application's socket once the stream has not moved for this long.
 const BLOCKED_STREAM_DELAY: Duration = Duration::from_secs(20);
 
 /// Bounds the CPU time for the input that a broken stream discards.
 const MAX_DISCARDED_BYTES_PER_VISIT: usize = 4 << 20;
-
-/// How long a client that shuts down passes data on before it discards the rest. This outlasts a teardown.
-const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl StreamState {
     pub fn run_timers(&mut self, now: Instant) {
@@ -44,6 +41,7 @@ impl StreamState {
         matches!(self.side, Side::Far(_))
             && self.detached_since.is_none()
             && self.ending == Ending::OPEN
+            && self.shutdown.is_none()
             && !self.receiver.is_ended()
             && self.sender.get_unsent_bytes() + self.receiver.get_undelivered_bytes() == 0
             && self.usage.estimate_send_buffer_bytes() == 0
@@ -111,41 +109,6 @@ impl StreamState {
     pub fn is_drain_expendable(&mut self, now: Instant) -> bool {
         (self.ending.get_drain())
             .is_some_and(|drain| drain.compute_stall_duration(now) >= RESUME_WINDOW)
-    }
-
-    /// Ends the stream of a client that shuts down once its socket holds no data, so that the reset
-    /// follows what has been read. Returns whether the time for that has run out.
-    pub fn update_shutdown(&mut self, now: Instant) -> bool {
-        if self.connection.is_none() {
-            return false;
-        }
-        let waits_for_circuit =
-            self.detached_since.is_some() && self.needs_circuit() && !self.is_draining();
-        if self.shutdown_deadline.is_none() || waits_for_circuit {
-            self.shutdown_deadline = Some(now + SHUTDOWN_FLUSH_TIMEOUT);
-        }
-        // Without its acknowledgement, input would draw a reset behind a complete download.
-        let awaits_acknowledgement = self.receiver.is_ended()
-            && !self.sender.is_ended()
-            && self.sender.get_buffered_bytes() > 0;
-        if self.is_output_flushed()
-            && !awaits_acknowledgement
-            && self.ending.get_peer_state() != PeerState::Complete
-            && let Some(connection) = &mut self.connection
-            && (connection.is_read_finished()
-                || (!connection.is_read_closed()
-                    && connection.io.count_unread_bytes() == connection.input.get_retained_bytes()))
-        {
-            if !connection.has_failed() {
-                self.ending.handle_event(EndingEvent::ShutDown, now);
-            }
-            connection.finish_reads();
-            connection.record_failure();
-        }
-        self.awaits_reply()
-            || self
-                .shutdown_deadline
-                .is_some_and(|deadline| now >= deadline)
     }
 
     /// A far end keeps firewalls open and notices a lost server. After the server's FIN, a probe could

@@ -55,3 +55,47 @@ fn abandoned_requests_for_many_hostnames_leave_a_bounded_number_of_sessions() {
         metrics.num_alive_tasks() <= initial_task_count + MAX_SESSION_COUNT
     });
 }
+
+#[test]
+fn admitted_sessions_of_a_full_service_resume_although_new_visitors_wait() {
+    const MAX_SESSION_COUNT: usize = 2 * 64;
+
+    let testnet = Testnet::start(&["--relays=12"]);
+    let host = &testnet.manifest.clients[0];
+    let mapping = format!("{PORT}={}", start_echo_server());
+    let service = crate::service_commands::Session::start(host, &["--public", &mapping]);
+    let visitor = Node::start(&testnet, "visitor");
+    let (sender, sessions) = std::sync::mpsc::channel();
+    visitor.run(async {
+        for _ in 0..MAX_SESSION_COUNT + 32 {
+            let (client, sender) = (visitor.client.clone(), sender.clone());
+            let (hostname, options) = (service.hostname.clone(), create_isolated_options());
+            tokio::spawn(async move {
+                loop {
+                    match client.connect(&hostname, PORT, &options).await {
+                        Ok(stream) => return sender.send(stream),
+                        Err(_) => sleep(Duration::from_millis(100)).await,
+                    }
+                }
+            });
+            sleep(Duration::from_millis(25)).await;
+        }
+    });
+    let receive_session = |_| {
+        sessions
+            .recv_timeout(TIMEOUT)
+            .expect("the service has room")
+    };
+    let mut admitted = Vec::from_iter((0..MAX_SESSION_COUNT).map(receive_session));
+
+    let guard = testnet.list_guards()[0];
+    kill_node(
+        testnet
+            .list_nodes()
+            .find(|node| node.identity == guard)
+            .unwrap(),
+    );
+    for stream in &mut admitted {
+        visitor.assert_echoes(stream, b"message");
+    }
+}

@@ -43,7 +43,7 @@ pub fn read_until_end(mut source: impl Read) -> (Vec<u8>, Result<(), ErrorKind>)
     (bytes, end.map(drop).map_err(|error| error.kind()))
 }
 
-fn is_flushed(socket: &TcpStream) -> bool {
+pub fn is_flushed(socket: &TcpStream) -> bool {
     let sample = read_tcp_info(socket).unwrap();
     sample.unsent_bytes + sample.unacked_segments == 0
 }

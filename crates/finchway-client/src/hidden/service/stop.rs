@@ -1,0 +1,58 @@
+//! The stop of a service: its streams end after their data, and then it tells its clients through the stores.
+//!
+//! No teardown's reason crosses a gateway, so only a descriptor can prove a stop to a client whose
+//! reset is queued behind data, or which is offline. See `journal/bugs/k32-stopped-service-sends-no-reset.md`.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use tokio::time::{sleep, timeout};
+
+use super::{GatewayKeeper, Publisher, ServiceState};
+use crate::{client::SHUTDOWN_TIMEOUT, hidden::HiddenNode};
+
+/// The last part of [`SHUTDOWN_TIMEOUT`]. It covers two exchanges with a store.
+const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A teardown overtakes queued cells, so the circuits outlast their last stream by this long.
+const LINGER_DURATION: Duration = Duration::from_secs(1);
+
+impl HiddenNode {
+    /// Stops every service, and returns within [`SHUTDOWN_TIMEOUT`].
+    pub async fn stop_services(&self) {
+        let services = self.services.lock().clone();
+        services.iter().for_each(|service| service.stop.cancel());
+        for service in services {
+            service.stopped.cancelled().await;
+        }
+    }
+
+    pub(super) async fn finish_service(
+        &self,
+        service: &Arc<ServiceState>,
+        keeper: GatewayKeeper,
+        publisher: Publisher,
+    ) {
+        let had_streams = service.streams.count_streams() > 0;
+        let shutdown = service.streams.shut_down_streams();
+        if timeout(SHUTDOWN_TIMEOUT - WITHDRAWAL_TIMEOUT, shutdown)
+            .await
+            .is_err()
+        {
+            let count = service.streams.abort_streams(|_| true);
+            tracing::warn!("a hidden service stops, and resets {count} unfinished streams");
+        }
+        // Until now, streams could resume over its listening circuits.
+        drop(keeper);
+        if service.has_had_client.load(Ordering::Relaxed) {
+            let withdrawal = timeout(WITHDRAWAL_TIMEOUT, publisher.publish_withdrawal());
+            let _ = tokio::join!(withdrawal, sleep(LINGER_DURATION * u32::from(had_streams)));
+        }
+        let mut services = self.services.lock();
+        services.retain(|other| !Arc::ptr_eq(other, service));
+        self.set_hosting(!services.is_empty());
+        service.stopped.cancel();
+    }
+}

@@ -1,0 +1,225 @@
+//! What becomes of a hidden service's streams at a stop, an outage, a revocation or a refusal.
+
+use std::{
+    io::{ErrorKind, Read, Write},
+    net::{Shutdown, SocketAddr, TcpStream},
+    thread,
+    time::Duration,
+};
+
+use finchway_protocol::stream::RESUME_WINDOW;
+use finchway_testnet::up::ManifestEntry;
+use rustix::process::Signal;
+
+use crate::{
+    service_commands::{
+        Session, create_node_command, list_services, start_network, wait_until_published,
+    },
+    support::*,
+};
+
+const RESET: Result<(), ErrorKind> = Err(ErrorKind::ConnectionReset);
+
+/// Returns the session and its destination.
+fn serve_publicly(host: &ManifestEntry, name: &str, server: SocketAddr) -> (Session, String) {
+    let session = Session::start(host, &["--public", "--name", name, &format!("80={server}")]);
+    let destination = format!("{}:80", session.hostname);
+    (session, destination)
+}
+
+/// Pauses `visitor`, and returns once the services of `host` have lost its circuits.
+fn start_visitor_outage(visitor: &ManifestEntry, host: &ManifestEntry) {
+    send_signal(visitor.pid, Signal::STOP);
+    wait_until("the visitor's circuits are torn down", || {
+        (list_services(host).iter()).all(|service| service.circuit_count == 0)
+    });
+}
+
+/// Returns the stream if the proxy reports success.
+fn try_open_stream(client: &ManifestEntry, destination: &str) -> Option<TcpStream> {
+    let mut stream = set_timeouts(TcpStream::connect(client.socks_address.unwrap()).unwrap());
+    write!(stream, "CONNECT {destination} HTTP/1.1\r\n\r\n").unwrap();
+    (read_http_head(&stream).ok()?.contains(" 200 ")).then_some(stream)
+}
+
+fn check_finished_transfers_outlast_stop(stop: impl FnOnce(&ManifestEntry, Session)) {
+    const UPLOAD_SIZE: usize = 1_000_000;
+    const REPLY_SIZE: usize = 10_000;
+
+    let (testnet, (server, connections)) = (start_network(), start_accepting_server());
+    let (visitor, host) = (&testnet.manifest.clients[0], &testnet.manifest.clients[1]);
+    let (session, destination) = serve_publicly(host, "site", server);
+    let [(mut upload, upload_server), (download, mut download_server)] = [(); 2].map(|()| {
+        let stream = testnet.open_stream(&destination);
+        (stream, connections.recv_timeout(TIMEOUT).unwrap())
+    });
+    let uploader = thread::spawn(move || upload.write_all(&PAYLOAD[..UPLOAD_SIZE]));
+    upload_server.peek(&mut [0]).unwrap();
+    start_visitor_outage(visitor, host);
+    download_server.write_all(&PAYLOAD[..REPLY_SIZE]).unwrap();
+    download_server.shutdown(Shutdown::Write).unwrap();
+    wait_until("the host has accepted the reply", || {
+        is_flushed(&download_server)
+    });
+
+    stop(host, session);
+    // Nothing shows that the host has begun its stop. A shorter pause only makes the test weaker.
+    thread::sleep(Duration::from_millis(500));
+    send_signal(visitor.pid, Signal::CONT);
+    for (receiver, size) in [(upload_server, UPLOAD_SIZE), (download, REPLY_SIZE)] {
+        let (bytes, end) = read_until_end(receiver);
+        assert_eq!((bytes.len(), end), (size, Ok(())));
+        assert!(bytes == PAYLOAD[..size]);
+    }
+    uploader.join().unwrap().unwrap();
+}
+
+#[test]
+fn finished_transfers_outlast_the_stop_of_serve() {
+    check_finished_transfers_outlast_stop(|_, session| drop(session));
+}
+
+#[test]
+fn finished_transfers_outlast_the_stop_of_the_hosting_client() {
+    check_finished_transfers_outlast_stop(|host, session| {
+        send_signal(host.pid, Signal::TERM);
+        // The session ends with its client.
+        thread::spawn(move || session.wait_for_exit());
+    });
+}
+
+#[test]
+fn visitor_that_was_offline_during_the_stop_gets_a_reset() {
+    let testnet = start_network();
+    let (visitor, host) = (&testnet.manifest.clients[0], &testnet.manifest.clients[1]);
+    let (_session, destination) = serve_publicly(host, "site", start_echo_server());
+    let stream = testnet.open_stream(&destination);
+    assert_echoes(&stream, b"message");
+    start_visitor_outage(visitor, host);
+    send_signal(host.pid, Signal::TERM);
+    wait_until("the host exits", || !is_running(host.pid));
+    send_signal(visitor.pid, Signal::CONT);
+    assert_eq!(read_until_end(&stream).1, RESET);
+}
+
+#[test]
+#[should_panic(expected = "the stream has no reset")]
+fn stream_is_reset_soon_after_the_kill_of_its_service() {
+    let testnet = start_network();
+    let (visitor, host) = (&testnet.manifest.clients[0], &testnet.manifest.clients[1]);
+    let (_session, destination) = serve_publicly(host, "site", start_echo_server());
+    let stream = testnet.open_stream(&destination);
+    assert_echoes(&stream, b"message");
+    kill_node(host);
+    wait_until("new requests fail", || {
+        try_open_stream(visitor, &destination).is_none()
+    });
+    stream
+        .set_read_timeout(Some(Duration::from_secs(5)))
+        .unwrap();
+    assert_eq!(read_until_end(&stream).1, RESET, "the stream has no reset");
+}
+
+#[test]
+fn request_reaches_a_restarted_service_while_the_previous_instance_has_streams() {
+    let (testnet, (server, connections)) = (start_network(), start_accepting_server());
+    let host = &testnet.manifest.clients[1];
+    let (session, destination) = serve_publicly(host, "site", server);
+    let mut upload = testnet.open_stream(&destination);
+    let upload_server = connections.recv_timeout(TIMEOUT).unwrap();
+    thread::spawn(move || upload.write_all(&PAYLOAD));
+    upload_server.peek(&mut [0]).unwrap();
+
+    drop(session);
+    wait_until("the service has ended", || list_services(host).is_empty());
+    let _session = serve_publicly(host, "site", start_echo_server());
+    assert_echoes(&testnet.open_stream(&destination), b"message");
+}
+
+#[test]
+fn accepted_message_outlasts_an_outage_of_the_service() {
+    let (testnet, (server, connections)) = (start_network(), start_accepting_server());
+    let (visitor, host) = (&testnet.manifest.clients[0], &testnet.manifest.clients[1]);
+    let (_session, destination) = serve_publicly(host, "site", server);
+    let _older_stream = testnet.open_stream(&destination);
+    let _older_server = connections.recv_timeout(TIMEOUT).unwrap();
+
+    send_signal(host.pid, Signal::STOP);
+    // If a slow machine has lost the circuit by now, the proxy accepts nothing.
+    let Some(mut stream) = try_open_stream(visitor, &destination) else {
+        return send_signal(host.pid, Signal::CONT);
+    };
+    stream.write_all(b"message").unwrap();
+    drop(stream);
+    wait_until("new requests fail", || {
+        thread::sleep(Duration::from_millis(500));
+        try_open_stream(visitor, &destination).is_none()
+    });
+    send_signal(host.pid, Signal::CONT);
+    loop {
+        let connection = connections.recv_timeout(TIMEOUT).unwrap();
+        if read_until_end(connection) == (b"message".to_vec(), Ok(())) {
+            return;
+        }
+    }
+}
+
+#[test]
+fn visitor_whose_key_is_revoked_during_its_outage_gets_a_reset() {
+    let (testnet, server) = (start_network(), start_echo_server());
+    let (visitor, host) = (&testnet.manifest.clients[0], &testnet.manifest.clients[1]);
+    let [revoked_key, other_key] = ["revoked", "other"].map(|name| {
+        let key = create_node_command(visitor, "service-key", &[name]).read_text();
+        key.trim().to_owned()
+    });
+    let authorize_keys = |keys: &[&String]| {
+        let entry =
+            format!("name = 'home', ports = {{ 80 = '{server}' }}, authorized_clients = {keys:?}");
+        reload_config(host, &format!("services = [{{ {entry} }}]"), 0);
+    };
+    authorize_keys(&[&revoked_key, &other_key]);
+    let hostname = wait_until_published(host);
+    let arguments = ["revoked", "--use-for", &hostname, "--allow-any-program"];
+    create_node_command(visitor, "service-key", &arguments).read_output();
+    let stream = testnet.open_stream(format!("{hostname}:80"));
+    assert_echoes(&stream, b"message");
+
+    start_visitor_outage(visitor, host);
+    authorize_keys(&[&other_key]);
+    send_signal(visitor.pid, Signal::CONT);
+    assert_eq!(read_until_end(&stream).1, RESET);
+}
+
+#[test]
+fn refusal_of_one_visitor_ends_no_stream_of_an_offline_one() {
+    let (testnet, server) = (
+        Testnet::start(&["--relays=12", "--clients=3"]),
+        start_echo_server(),
+    );
+    let [offline_visitor, host, greedy_visitor] = &testnet.manifest.clients[..] else {
+        unreachable!("the network has three clients");
+    };
+    reload_config(host, "max_queue_memory = '16 MiB'", 0);
+    let services = ["full", "other"].map(|name| serve_publicly(host, name, server));
+    let streams = services.each_ref().map(|(_, destination)| {
+        let stream = testnet.open_stream(destination);
+        assert_echoes(&stream, b"message");
+        stream
+    });
+    start_visitor_outage(offline_visitor, host);
+    thread::sleep(RESUME_WINDOW + Duration::from_secs(1));
+
+    let open_stream = || {
+        let mut stream = try_open_stream(greedy_visitor, &services[0].1)?;
+        (stream
+            .write_all(b"a")
+            .and_then(|()| stream.read_exact(&mut [0])))
+        .ok()?;
+        Some(stream)
+    };
+    assert!(Vec::from_iter(std::iter::from_fn(open_stream)).len() > 8);
+    send_signal(offline_visitor.pid, Signal::CONT);
+    streams
+        .iter()
+        .for_each(|stream| assert_echoes(stream, b"message"));
+}

@@ -1,0 +1,29 @@
+# A stopping service discarded finished transfers
+
+**Found by** an independent model's test of hidden services. After SIGTERM to the host or to `finchway serve`, an upload of 300 kB that had been closed 3 s earlier arrived with 125 kB, and a closed reply of 200 kB with 144 kB. Both senders had seen success.
+
+**Cause.** `withdraw` closed every stream at once, before the client's own shutdown could flush it.
+
+**Fix.** A service's streams now take the data path's shutdown, which a client's streams already had (`stream/state/shutdown.rs`). It became a state of each stream, so that one service can stop in a running client.
+The service keeps its listening circuits meanwhile, so a stream can still resume.
+
+The client's rule did not suffice unchanged at a far end:
+
+| Rule | Why |
+|---|---|
+| The reset waits until the input has paused for 1 s | The client's rule resets once all *received* data is delivered. A visitor's client may hold megabytes of a closed upload that wait for credit |
+| The 5 s start anew with each 16 KiB of upload, while received data waits for the server, and while a reply with its FIN is unacknowledged | Those senders may have closed. An endless download gets no more time |
+| A stream without a circuit waits, unless only its reset remains or it has been detached for 60 s | A public service nearly always has streams of killed visitors, which would make every stop take the full time |
+| After an acknowledged end of file, the reason is not `connection_reset` | The visitor would take that for an abort, and reset an application that has its complete reply |
+
+| Option | Verdict |
+|---|---|
+| An endpoint's drain: all streams continue for 30 s | Rejected on paper. One idle SSH session would keep the host's proxy down for 30 s at each restart |
+| Flush first, then run the client's shutdown | Rejected: up to 60 s. They run together, and the streams that carry descriptors are exempt from the shutdown |
+
+**Figures.** Both transfers complete with an end of file, with SIGTERM to the client and to `serve` (one run each).
+
+**Cost.** A stop with idle streams takes about 2 s instead of 1 s. With a stalled upload, or a visitor that went offline in the last minute, it takes 25 s.
+If the visitor's route stalls in the very second of the stop, the service takes the silence for the end of the upload.
+
+**Tests.** `finished_transfers_outlast_the_stop_of_serve`, `finished_transfers_outlast_the_stop_of_the_hosting_client`.
