@@ -124,6 +124,8 @@ pub(crate) struct MemoryBudget {
     reserved: AtomicUsize,
     socket: AtomicUsize,
     state: AtomicUsize,
+    /// What a relay's descriptors of hidden services take. It counts as state.
+    store: AtomicUsize,
     stream_count: AtomicUsize,
 }
 
@@ -140,6 +142,10 @@ impl MemoryBudget {
             .store(limit.try_into().unwrap_or(usize::MAX), Relaxed);
     }
 
+    pub fn set_store_bytes(&self, byte_count: usize) {
+        self.store.store(byte_count, Relaxed);
+    }
+
     pub fn set_tcp_limit(&self, tcp_limit: u64, has_pressure: bool) {
         self.has_tcp_pressure.store(has_pressure, Relaxed);
         self.tcp_limit
@@ -154,7 +160,7 @@ impl MemoryBudget {
             used: self.used.load(Relaxed),
             reserved: self.reserved.load(Relaxed),
             socket: self.socket.load(Relaxed),
-            state: self.state.load(Relaxed),
+            state: self.state.load(Relaxed) + self.store.load(Relaxed),
             stream_count: self.stream_count.load(Relaxed),
         }
     }

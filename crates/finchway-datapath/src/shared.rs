@@ -125,6 +125,10 @@ impl Shared {
         self.memory.set_limit(max_queue_memory);
     }
 
+    pub fn set_store_memory(&self, byte_count: usize) {
+        self.memory.set_store_bytes(byte_count);
+    }
+
     /// Sets the kernel's memory for TCP above which it restricts all sockets of the host, and whether
     /// it does so now.
     pub fn set_tcp_memory_limit(&self, byte_count: u64, is_under_pressure: bool) {

@@ -228,6 +228,7 @@ impl Relay {
         state
             .server
             .reload_limits(&settings.data_path, settings.max_circuits);
+        state.charge_descriptors();
         state
             .quota
             .set_limit(settings.monthly_quota, settings.quota_start_day);

@@ -8,8 +8,10 @@ mod file;
 
 use std::{
     io,
-    num::NonZero,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -33,8 +35,12 @@ use crate::admission::Holder;
 
 /// Twice the longest time between a service's uploads.
 const DESCRIPTOR_LIFETIME: Duration = Duration::from_hours(3);
-/// Both halves together hold 64 MiB of descriptors.
-const HALF_CAPACITY: NonZero<usize> = NonZero::new((32 << 20) / DESCRIPTOR_SIZE).unwrap();
+/// Both halves together hold at most 64 MiB of descriptors.
+const MAX_HALF_CAPACITY: usize = (32 << 20) / DESCRIPTOR_SIZE;
+/// The memory of a descriptor with its table entry, and of its copy in a file that is being written or read.
+const MEMORY_PER_DESCRIPTOR: usize = 2 * DESCRIPTOR_SIZE + 256;
+/// Each half holds one descriptor for this much of `max_queue_memory`. A full store takes 27% of that.
+const QUEUE_MEMORY_PER_SLOT: usize = 16 * DESCRIPTOR_SIZE;
 /// A client sends its upload directly after its request.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A client closes its circuit to a store after one exchange.
@@ -50,6 +56,7 @@ pub struct DescriptorStore {
     tables: OnceCell<Mutex<Tables>>,
     data_directory: Arc<DataDirectory>,
     uploads: Notify,
+    half_capacity: AtomicUsize,
     /// A relay cannot tell whether its disk is current, so it catches up after every start. Until this
     /// time, its answers are provisional for the keys that have had no upload.
     catch_up_deadline: Instant,
@@ -59,6 +66,7 @@ struct Tables {
     /// In the order of their uploads, so the expired ones come first.
     reserved: LruCache<BlindedKey, StoredDescriptor>,
     overflow: LruCache<BlindedKey, StoredDescriptor>,
+    half_capacity: usize,
 }
 
 struct StoredDescriptor {
@@ -80,11 +88,22 @@ impl Default for Tables {
         Self {
             reserved: LruCache::unbounded(),
             overflow: LruCache::unbounded(),
+            half_capacity: MAX_HALF_CAPACITY,
         }
     }
 }
 
 impl Tables {
+    /// Drops the least recently used descriptors of each half beyond `half_capacity`.
+    fn set_half_capacity(&mut self, half_capacity: usize) {
+        self.half_capacity = half_capacity;
+        for table in [&mut self.reserved, &mut self.overflow] {
+            while table.len() > half_capacity {
+                table.pop_lru();
+            }
+        }
+    }
+
     fn find_descriptor(&mut self, key: &BlindedKey, now: Instant) -> Option<ServiceDescriptor> {
         let stored = (self.reserved.peek(key)).or_else(|| self.overflow.get(key))?;
         (!stored.is_expired(now)).then(|| stored.descriptor.clone())
@@ -121,11 +140,11 @@ impl Tables {
     }
 
     fn append_descriptor(&mut self, key: BlindedKey, stored: StoredDescriptor) {
-        if self.reserved.len() < HALF_CAPACITY.get() {
+        if self.reserved.len() < self.half_capacity {
             self.reserved.put(key, stored);
             return;
         }
-        if self.overflow.len() == HALF_CAPACITY.get() {
+        if self.overflow.len() >= self.half_capacity {
             self.overflow.pop_lru();
         }
         self.overflow.put(key, stored);
@@ -138,6 +157,7 @@ impl DescriptorStore {
             tables: OnceCell::new(),
             data_directory,
             uploads: Notify::new(),
+            half_capacity: MAX_HALF_CAPACITY.into(),
             catch_up_deadline: Instant::now() + catch_up_period,
         }
     }
@@ -145,10 +165,24 @@ impl DescriptorStore {
     async fn load_tables(&self) -> &Mutex<Tables> {
         let load = async || {
             let data_directory = self.data_directory.clone();
-            let tables = spawn_blocking(move || file::load_tables(&data_directory)).await;
+            let half_capacity = self.half_capacity.load(Ordering::Relaxed);
+            let tables =
+                spawn_blocking(move || file::load_tables(&data_directory, half_capacity)).await;
             Mutex::new(tables.unwrap_or_default())
         };
         self.tables.get_or_init(load).await
+    }
+
+    /// Fits the capacity to `max_queue_memory`, and returns the memory that the descriptors then take.
+    fn limit_memory(&self, max_queue_memory: u64) -> usize {
+        let slot_count = max_queue_memory / QUEUE_MEMORY_PER_SLOT as u64;
+        let half_capacity = slot_count.min(MAX_HALF_CAPACITY as u64) as usize;
+        self.half_capacity.store(half_capacity, Ordering::Relaxed);
+        self.tables.get().map_or(0, |tables| {
+            let mut tables = tables.lock();
+            tables.set_half_capacity(half_capacity);
+            (tables.reserved.len() + tables.overflow.len()) * MEMORY_PER_DESCRIPTOR
+        })
     }
 
     /// Starts to write the descriptors, and returns their size.
@@ -188,6 +222,13 @@ impl DescriptorStore {
 }
 
 impl RelayState {
+    /// Call whenever `max_queue_memory` or the descriptors may have changed.
+    pub(super) fn charge_descriptors(&self) {
+        let data_path = &self.server.data_path;
+        let max_queue_memory = data_path.get_load().max_queue_memory;
+        data_path.set_store_memory(self.descriptor_store.limit_memory(max_queue_memory));
+    }
+
     pub(super) async fn keep_descriptors_saved(self: Arc<Self>) {
         loop {
             self.descriptor_store.uploads.notified().await;
@@ -235,11 +276,13 @@ impl RelayState {
             self.clone(),
         );
         self.server.tasks.spawn_control(async move {
+            state.charge_descriptors();
             let exchange = state
                 .descriptor_store
                 .answer_request(stream, key, is_upload);
             // An uploader takes an answer without a descriptor for a failure.
             let _ = timeout(EXCHANGE_TIMEOUT, exchange).await;
+            state.charge_descriptors();
         });
     }
 }
@@ -395,6 +438,30 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn a_flood_and_its_file_take_a_part_of_the_memory_limit() {
+        const MAX_QUEUE_MEMORY: u64 = 1 << 20;
+
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(&directory);
+        store.limit_memory(MAX_QUEUE_MEMORY);
+        for _ in 0..200 {
+            let key = ServiceKey::generate();
+            let (key, descriptor) = (key.get_name().blind(Day(1)), create_descriptor(&key, 1));
+            let answer = exchange_bytes(&store, key, descriptor.as_bytes()).await;
+            assert_eq!(answer, descriptor.as_bytes());
+        }
+        let (file_size, charged_bytes) = (store.save_descriptors(), store.limit_memory(u64::MAX));
+        assert!((2 * file_size..MAX_QUEUE_MEMORY as usize / 3).contains(&charged_bytes));
+        assert_eq!(store.limit_memory(MAX_QUEUE_MEMORY / 2), charged_bytes / 2);
+        drop(store);
+
+        let store = open_store(&directory);
+        store.limit_memory(MAX_QUEUE_MEMORY / 4);
+        store.load_tables().await;
+        assert_eq!(store.limit_memory(u64::MAX), charged_bytes / 4);
+    }
+
     #[test]
     fn only_an_accepted_upload_extends_the_lifetime() {
         let (mut tables, key) = (Tables::default(), BlindedKey([1; 32]));
@@ -418,9 +485,9 @@ mod tests {
         let [first, second] = [1, 2].map(|revision| create_descriptor(&service_key, revision));
         let [earlier, later, popular] = [1, 2, 3].map(|byte| BlindedKey([byte; 32]));
         tables.insert_descriptor(earlier, first.clone(), now);
-        for index in 0..4 * HALF_CAPACITY.get() {
+        for index in 0..4 * MAX_HALF_CAPACITY {
             tables.insert_descriptor(BlindedKey(rand::random()), first.clone(), now);
-            if index == HALF_CAPACITY.get() {
+            if index == MAX_HALF_CAPACITY {
                 tables.insert_descriptor(popular, first.clone(), now);
             } else if index % 1000 == 0 {
                 tables.find_descriptor(&popular, now);

@@ -253,6 +253,11 @@ impl DataPath {
         }
     }
 
+    /// Charges the descriptors that a relay stores for hidden services to `max_queue_memory`.
+    pub fn set_store_memory(&self, byte_count: usize) {
+        self.0.inboxes.shared.set_store_memory(byte_count);
+    }
+
     /// Sets how long a far end keeps a detached stream.
     pub fn set_resume_timeout(&self, resume_timeout: Duration) {
         self.0.inboxes.shared.set_resume_timeout(resume_timeout);

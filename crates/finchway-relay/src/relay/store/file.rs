@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use finchway_directory::hidden::{BlindedKey, ServiceDescriptor};
+use finchway_directory::hidden::{BlindedKey, DESCRIPTOR_SIZE, ServiceDescriptor};
 use finchway_storage::DataDirectory;
 use serde::{Deserialize, Serialize};
 
@@ -29,15 +29,18 @@ pub fn save_tables(tables: &Tables, data_directory: &DataDirectory) -> usize {
         expiry_minute: ((unix_time + (stored.expires_at - now)).as_secs() / 60) as u32,
         bytes: stored.descriptor.as_bytes(),
     }));
-    let content = postcard::to_vec(&(FILE_VERSION, saved)).expect("a list has an encoding");
+    // A buffer that doubles would take up to three times the file's size.
+    let mut content = Vec::with_capacity((saved.len() + 1) * (DESCRIPTOR_SIZE + 64));
+    postcard::to_extend(&(FILE_VERSION, saved), &mut content).expect("a list has an encoding");
     let byte_count = content.len();
     data_directory.write_file(FILE_NAME, content);
     byte_count
 }
 
 /// A damaged file is not fatal: each descriptor has other stores, and its service uploads it again.
-pub fn load_tables(data_directory: &DataDirectory) -> Tables {
+pub fn load_tables(data_directory: &DataDirectory, half_capacity: usize) -> Tables {
     let mut tables = Tables::default();
+    tables.set_half_capacity(half_capacity);
     let content = data_directory.read_file(FILE_NAME);
     let Ok(Some(content)) = content.inspect_err(|error| tracing::warn!("{error}")) else {
         return tables;
