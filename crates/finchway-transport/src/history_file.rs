@@ -21,7 +21,12 @@ pub(crate) struct HistoryFile {
 
 impl HistoryFile {
     pub fn open(path: Option<&Path>) -> io::Result<Self> {
-        let file = path.map(|path| OpenOptions::new().create(true).append(true).open(path));
+        let file = path.map(|path| {
+            let file = OpenOptions::new().create(true).append(true).open(path);
+            file.map_err(|error| {
+                io::Error::other(format!("cannot open history_file {path:?}: {error}"))
+            })
+        });
         Ok(Self {
             file: file.transpose()?,
             buffer: Vec::new(),

@@ -146,7 +146,7 @@ impl<D: Daemon> Service<D> {
                 return Err(io::Error::other("the file has changed since its check"));
             }
             let process = SavedProcess {
-                binary_path: Some(path.into()),
+                binary_path: Some(self.binary_path.clone().into()),
                 config_snapshot: Some(config_snapshot),
                 lock_file: self.data_directory.get_lock_descriptor(),
                 status_listener: self.status_listener.get().map(AsRawFd::as_raw_fd),

@@ -228,7 +228,7 @@ fn upgrade_is_refused_if_the_start_would_fail_or_change_the_identity() {
         fs::remove_file(get_data_path(exit, file_name)).unwrap();
     }
     edit_config(exit, "history_file = '/'");
-    assert_refusal("directory");
+    assert_refusal("cannot open history_file");
     assert_echoes(&stream, b"still open");
 }
 
@@ -338,8 +338,10 @@ fn upgrade_follows_the_symbolic_link_by_which_the_daemon_was_started() {
             .status
             .success()
     });
-    // The first upgrade must pass the path on.
-    upgrade_node(exit);
+    // An upgrade to another path must not replace the default.
+    create_upgrade_command(exit)
+        .args(["--binary", FINCHWAY])
+        .read_output();
     fs::remove_file(&link).unwrap();
     symlink("/bin/false", &link).unwrap();
     assert_contains(

@@ -38,6 +38,7 @@ fn run_postinst(previous_version: &str, rejection: &str) -> (Vec<String>, String
     );
     let errors = command.env("REJECTION", rejection).read_error(0);
     let calls = fs::read_to_string(directory.path().join("calls")).unwrap();
+    let calls = calls.replace(&format!("{}/", directory.path().display()), "");
     let calls = calls
         .lines()
         .filter(|call| call.contains("restart finchway@") || call.contains("upgrade"));
@@ -48,13 +49,15 @@ fn run_postinst(previous_version: &str, rejection: &str) -> (Vec<String>, String
 fn package_replaces_only_the_daemons_that_the_new_program_accepts() {
     run_in_namespaces(|| {
         run_script("mount -t tmpfs run /run; mkdir -p /run/systemd/system");
+        // The script prefers an installed program to the mock.
+        run_script("[ ! -e /usr/bin/finchway ] || mount --bind /dev/null /usr/bin/finchway");
         let format_restart =
             |kind| format!("deb-systemd-invoke try-restart finchway@{kind}.service");
         for (version, relay_call, relay_check) in [
             ("0.3.0", format_restart("relay"), "check-config relay"),
             (
                 "0.4.0",
-                "finchway upgrade relay".to_owned(),
+                "finchway upgrade relay --binary finchway".to_owned(),
                 "upgrade relay",
             ),
         ] {
