@@ -15,7 +15,8 @@
 A list of checks would drift from the start that it mirrors. So the check runs the real `take_over`, with unbound sockets as listeners, as many descriptors as the daemon has streams,
 a data directory that discards writes, and a runtime that nothing drives.
 
-That had a side effect: for 0.1 s after the check, opening the new file for writing failed with `ETXTBSY`. A C program showed the cause: from the fifth thread on, Linux resizes the process's futex table,
+That had two side effects. The check's workers recorded their start in `history_file`, so a scenario's checker split each stream's record, and reported first bytes as delivered twice. The check now only opens that file.
+And for 0.1 s after the check, opening the new file for writing failed with `ETXTBSY`. A C program showed the cause: from the fifth thread on, Linux resizes the process's futex table,
 which holds its address space for a grace period of RCU (75 ms with six threads, none with four). The check therefore selects the global table.
 
 **Cost.** The handover has version 2, and version 1 is still read. Release 0.4.0 would find the inherited lock taken and leave SIGTERM blocked, so it rejects a downgrade in place, and the daemon continues.

@@ -19,16 +19,16 @@ pub(crate) struct HistoryFile {
     has_gap: bool,
 }
 
+/// Opens `path` for appending, and creates it if it is absent.
+pub fn open_history_file(path: &Path) -> io::Result<File> {
+    let file = OpenOptions::new().create(true).append(true).open(path);
+    file.map_err(|error| io::Error::other(format!("cannot open history_file {path:?}: {error}")))
+}
+
 impl HistoryFile {
     pub fn open(path: Option<&Path>) -> io::Result<Self> {
-        let file = path.map(|path| {
-            let file = OpenOptions::new().create(true).append(true).open(path);
-            file.map_err(|error| {
-                io::Error::other(format!("cannot open history_file {path:?}: {error}"))
-            })
-        });
         Ok(Self {
-            file: file.transpose()?,
+            file: path.map(open_history_file).transpose()?,
             buffer: Vec::new(),
             has_gap: false,
         })

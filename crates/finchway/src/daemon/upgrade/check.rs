@@ -16,7 +16,11 @@ use finchway_config::{ConfigSnapshot, NodeKind};
 use finchway_protocol::identity::Identity;
 use finchway_relay::{Endpoint, Relay};
 use finchway_storage::{DataDirectory, load_identity_key};
-use finchway_transport::handover::{HANDOVER_VERSION, InheritedState, READABLE_VERSIONS};
+use finchway_transport::{
+    DataPathSettings,
+    handover::{HANDOVER_VERSION, InheritedState, READABLE_VERSIONS},
+    history_file::open_history_file,
+};
 use futures_util::FutureExt;
 use prometheus_client::registry::Registry;
 use serde::Deserialize;
@@ -84,10 +88,12 @@ pub fn check_handover(arguments: CheckHandoverArguments) -> Result<String> {
     );
     use_global_futex_table();
     let snapshot = match arguments.kind {
-        NodeKind::Relay => run_dry_start::<Relay>(&arguments, |settings| settings.listen.len())?,
-        NodeKind::Endpoint => {
-            run_dry_start::<Endpoint>(&arguments, |settings| settings.listen.len())?
-        }
+        NodeKind::Relay => run_dry_start::<Relay>(&arguments, |settings| {
+            (settings.listen.len(), &mut settings.data_path)
+        })?,
+        NodeKind::Endpoint => run_dry_start::<Endpoint>(&arguments, |settings| {
+            (settings.listen.len(), &mut settings.data_path)
+        })?,
         kind => bail!(describe_unsupported_kind(kind)),
     };
     Ok(match version {
@@ -98,9 +104,10 @@ pub fn check_handover(arguments: CheckHandoverArguments) -> Result<String> {
 
 /// Runs the real start, so that whatever would fail after `execve` fails here. It binds no address,
 /// writes no state and runs none of the daemon's tasks.
+/// `split_settings` returns the number of listeners and the data path's settings.
 fn run_dry_start<D: Daemon>(
     arguments: &CheckHandoverArguments,
-    count_listeners: impl FnOnce(&Settings<D>) -> usize,
+    split_settings: impl FnOnce(&mut Settings<D>) -> (usize, &mut DataPathSettings),
 ) -> Result<ConfigSnapshot> {
     let running_settings = serde_json::from_str(&arguments.fixed_settings)?;
     let mut snapshot = ConfigSnapshot::default();
@@ -120,8 +127,13 @@ fn run_dry_start<D: Daemon>(
         (sockets.collect::<io::Result<_>>()).context("cannot open the inherited descriptors")
     };
     let _stream_descriptors = create_placeholders(data_path.stream_count)?;
+    let (listener_count, data_path_settings) = split_settings(&mut settings);
+    // A reader would take this process's start for the end of the running daemon.
+    if let Some(history_path) = data_path_settings.history_file.take() {
+        open_history_file(&history_path)?;
+    }
     let inherited = InheritedState {
-        listeners: create_placeholders(count_listeners(&settings))?,
+        listeners: create_placeholders(listener_count)?,
         ..InheritedState::default()
     };
     let _control_threads = create_runtime(select_worker_threads::<D>(&config, &mut settings))?;

@@ -379,3 +379,22 @@ fn upgrade_is_not_charged_as_a_crash() {
         assert!((4e6..9e8).contains(&used_bytes), "{used_bytes}");
     }
 }
+
+#[test]
+fn check_records_no_start_in_the_history() {
+    let testnet = Testnet::start_minimal();
+    let (exit, path) = (
+        testnet.get_node("exit0"),
+        testnet.directory.path().join("history"),
+    );
+    edit_config(exit, &format!("history_file = {path:?}"));
+    let stream = testnet.open_stream(start_echo_server());
+    upgrade_node(exit);
+    upgrade_node(exit);
+    let count_events = |name| fs::read_to_string(&path).unwrap().matches(name).count();
+    wait_until("both takeovers are recorded", || {
+        count_events("restored") == 2
+    });
+    assert_eq!(count_events("\"started\""), 2);
+    assert_echoes(&stream, b"still open");
+}
