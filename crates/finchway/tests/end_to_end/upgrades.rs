@@ -2,6 +2,7 @@
 
 mod faults;
 mod package;
+mod retained_state;
 
 use std::{
     collections::HashSet,
