@@ -9,4 +9,4 @@ or if the same path from the link's target has an identity. `status` and `reload
 
 **Tests.** `mistyped_data_directory_is_rejected_unless_it_has_an_identity` and `linked_config_creates_no_second_identity_and_selects_the_daemon` fail without the fix.
 
-**Limit.** A node that first ran through a link gets a new identity when started through the target, which has no record of its links.
+The opposite order was [fixed later](k28-config-link-target.md).

@@ -56,6 +56,10 @@ impl ConfigFile {
         })
     }
 
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T, ConfigError> {
         let deserializer = Deserializer::parse(&self.text);
         self.deserialize(deserializer.map_err(|error| self.convert_syntax_error(&error))?)

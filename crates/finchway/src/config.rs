@@ -97,6 +97,11 @@ impl<K: KindConfig> Config<K> {
         Ok((config, settings))
     }
 
+    /// Keeps a start through the target of a linked file from creating a second identity.
+    pub fn record_data_directory(&self) {
+        paths::record_data_directory(&self.file, &self.common.data_directory);
+    }
+
     /// A reload is all or nothing, so that a daemon always runs with the settings of one file.
     pub fn check_reloadable(&self, running_config: &Self) -> Result<(), ConfigError> {
         let (table, running_table) = (self.to_table(), running_config.to_table());

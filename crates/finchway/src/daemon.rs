@@ -268,7 +268,12 @@ async fn start_services<D: Daemon>(
             let writes = mem::take(&mut takeover.pending_writes);
             DataDirectory::take_over(path, takeover.lock_file.take(), writes)
         }
-        None => DataDirectory::open(path).inspect(StatusServer::reserve_inode)?,
+        None => {
+            let directory = DataDirectory::open(path)?;
+            StatusServer::reserve_inode(&directory);
+            config.record_data_directory();
+            directory
+        }
     });
     let identity = data_directory.load_or_create_identity_key()?.get_identity();
     info!(

@@ -37,6 +37,7 @@ const MIN_CAPACITY_TEST_INTERVAL: TimeSpan = TimeSpan(std::time::Duration::from_
 
 #[derive(Deserialize, Serialize)]
 pub struct RelayConfig {
+    #[serde(default = "get_default_relay_listen")]
     listen: AddressList,
     advertised_addresses: Option<AddressList>,
     #[serde(default)]
@@ -393,6 +394,10 @@ fn get_default_datagram_policy() -> ExitPolicy {
 
 fn get_default_gateway() -> bool {
     true
+}
+
+fn get_default_relay_listen() -> AddressList {
+    AddressList(vec![(Ipv4Addr::UNSPECIFIED, 9001).into()])
 }
 
 fn get_default_socks_listen() -> AddressList {

@@ -15,7 +15,7 @@ use finchway_scheduler::SchedulerKind;
 use finchway_transport::DataPathSettings;
 use serde::{Deserialize, Serialize};
 
-use super::paths::{check_data_directory, find_linked_data_directory, resolve_file_path};
+use super::paths::{Location, check_data_directory, find_linked_data_directory, resolve_file_path};
 
 const MIN_QUEUE_MEMORY: Size = Size(1 << 20);
 const MAX_WORKER_THREADS: usize = 64;
@@ -93,11 +93,6 @@ pub fn read_directory_settings(
 
 /// Ignores all other keys, so that `status` works for any kind of daemon, and after a bad edit.
 pub fn read_data_directory(config_path: &Path) -> Result<PathBuf, ConfigError> {
-    #[derive(Deserialize)]
-    struct Location {
-        data_directory: PathBuf,
-    }
-
     let file = ConfigFile::read(config_path)?;
     let path = file.parse_leniently::<Location>()?.data_directory;
     Ok(find_linked_data_directory(&file, &path).unwrap_or_else(|| file.resolve_path(&path)))

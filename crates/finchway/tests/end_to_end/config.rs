@@ -44,6 +44,7 @@ fn equivalent_files_have_the_same_effective_settings() {
         clean_text.replace(IDENTITY, &IDENTITY.to_uppercase()),
         format_relay_config("bandwidth_rate = '48Mbps'"),
         format_relay_config("\tbandwidth_rate=\"6 MB/s\"  # comment"),
+        clean_text.replace("listen = '0.0.0.0:9001'\n", ""),
         expected.clone(),
     ] {
         assert_eq!(check_text(&variant), expected);

@@ -177,6 +177,29 @@ fn linked_config_creates_no_second_identity_and_selects_the_daemon() {
 }
 
 #[test]
+fn target_of_a_linked_config_creates_no_second_identity() {
+    let files = RelayFiles::create();
+    // Several nodes may link to one file.
+    let link_directories = [(); 2].map(|()| TempDir::new().unwrap());
+    for directory in &link_directories {
+        let link_path = directory.path().join("link.toml");
+        std::os::unix::fs::symlink(&files.config_path, &link_path).unwrap();
+        let _process = BackgroundProcess::start_daemon("relay", &link_path);
+        wait_until("the daemon answers through the link", || {
+            let output = create_status_command(&link_path).output().unwrap();
+            output.status.success()
+        });
+    }
+    let mut command = create_command(FINCHWAY);
+    command
+        .args(["check-config", "relay"])
+        .arg(&files.config_path);
+    assert_contains(&command.read_error(2), "a symbolic link to this file");
+    finchway_storage::load_or_create_identity_key(&files.data_directory).unwrap();
+    files.start_service();
+}
+
+#[test]
 fn daemon_starts_with_a_warning_if_the_host_does_not_allow_reno() {
     let files = RelayFiles::create();
     // `tcp_allowed_congestion_control` is global, so the test injects its error. Without a metrics
