@@ -13,7 +13,7 @@ survives the loss of any relay, that 50 datagrams a second across `symmetric-50`
 | A reliable stream of records, with the window in the engine | The first plan. Not built: streams acknowledge after 48 KiB or 10 s, so the engine would need a second policy for acknowledgements, a second rule for reads, and both in the saved state of an upgrade |
 | A reliable stream of records, with acknowledgements as records | Chosen. The engine only checks the extension. An acknowledgement costs 10 bytes, and shares a cell with the next datagram in a call |
 
-The cost is that datagrams pass through a task at each end, on the control threads, instead of staying on a worker.
+The cost is that datagrams pass through a task at each end, on the control threads, instead of staying on a worker. At the exit that also bypassed the scheduler, so its worker [now sends them](bugs/k05-datagrams-bypass-scheduler.md).
 
 ## The window
 
@@ -105,5 +105,5 @@ There, one exit of six allowed the destination, and all eight new paths found it
 
 - The first datagram waits for the exit's `Opened`, so a DNS query takes two round trips of the circuit.
 - The exit's downlink estimate sees the datagrams that enter a stream, but not those that it drops. Closing a flow that drops most of its bytes for 5 s bounds that.
-- A flow's buffers are outside `max_queue_memory`, hence the fixed limit of 1,024 flows. Circuits cost nothing, so one client can take nearly all of them; TCP streams are not affected.
+- Circuits cost nothing, so one client can take nearly all flows. They [yield to TCP streams](bugs/k06-closed-udp-sockets-fill-exit.md).
 - Endpoints and hidden services accept no UDP.

@@ -113,7 +113,7 @@ impl Egress {
     }
 
     pub fn prefetch_socket(&self, index: usize) {
-        prefetch_value(&self.sockets[index]);
+        self.sockets.get(index).into_iter().for_each(prefetch_value);
     }
 
     pub fn remove_socket(&mut self, index: usize) {

@@ -144,7 +144,7 @@ impl Engine {
                 &mut self.forwarder,
                 &mut self.context,
             ),
-            None => {}
+            Some(SocketOwner::Datagrams(_)) | None => {}
         }
         self.finish_event();
     }
@@ -281,12 +281,14 @@ impl Engine {
     pub fn handle_registration_failure(&mut self, index: usize) {
         match self.context.sockets.get_owner(index) {
             Some(SocketOwner::Link(key)) => self.close_link(key, TeardownReason::LinkClosed),
-            Some(SocketOwner::Stream(key)) => self.sessions.close_stream(
-                key,
-                Err(ResetReason::ConnectionReset),
-                &mut self.forwarder,
-                &mut self.context,
-            ),
+            Some(SocketOwner::Stream(key) | SocketOwner::Datagrams(key)) => {
+                self.sessions.close_stream(
+                    key,
+                    Err(ResetReason::ConnectionReset),
+                    &mut self.forwarder,
+                    &mut self.context,
+                )
+            }
             None => {}
         }
         self.finish_event();

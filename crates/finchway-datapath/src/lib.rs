@@ -49,7 +49,7 @@ pub use statistics::{EvictionReason, Statistics};
 pub use stream::{
     client_end::{StreamEvent, StreamUpdate},
     far_end::SLOT_RESERVATION_TIMEOUT,
-    io::{EventSource, ReadinessSource, StreamIo, TcpStreamIo},
+    io::{DatagramIo, EventSource, ReadinessSource, StreamIo, TcpStreamIo},
     registry::SavedRegistry,
     state::SavedStream,
     token_scope::TokenScope,

@@ -68,7 +68,7 @@ impl Statistics {
         }
     }
 
-    pub(crate) fn record_interactive_write(&mut self, byte_count: usize) {
+    fn record_interactive_write(&mut self, byte_count: usize) {
         self.unmetered_interactive_bytes += to_low_rate_wire_bytes(byte_count);
     }
 

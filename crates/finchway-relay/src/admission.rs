@@ -5,6 +5,7 @@
 //! a few comparisons, so the data-path thread refuses a circuit in the iteration in which it is requested.
 
 mod capacity;
+mod flow_table;
 mod ledger;
 mod policy;
 mod pool;
@@ -23,15 +24,17 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-pub use self::{
-    capacity::Limit,
-    policy::CircuitRequest,
-    pool::{Holder, Lease, Pool, UNIT_WEIGHT},
-};
 use self::{
     capacity::{Capacity, MIN_ASSUMED_RATE},
+    flow_table::FlowTable,
     ledger::{Ledger, Usage},
     policy::{MAX_DESCRIPTORS_PER_CIRCUIT, Refusal, RefusalScope, RequestClass},
+};
+pub use self::{
+    capacity::{Limit, MIN_FLOW_BUFFER_BYTES},
+    flow_table::FlowSlot,
+    policy::CircuitRequest,
+    pool::{Holder, Lease, Pool, UNIT_WEIGHT},
 };
 use crate::DaemonError;
 
@@ -41,6 +44,9 @@ const RECOMMENDED_DESCRIPTOR_LIMIT: usize = 16_384;
 
 /// Above this share of a limit on descriptors, idle links close early.
 const SCARCITY_PERCENT: usize = 80;
+
+/// The share of a circuit with 256 streams needs 37 free ones.
+const MAX_EVICTIONS_PER_REQUEST: usize = 40;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AdmissionStatus {
@@ -110,6 +116,7 @@ pub struct Admission {
     testing_network: bool,
     /// Stays locked from a snapshot until the leases of its decision exist.
     state: Mutex<State>,
+    flows: FlowTable,
     /// The connecting streams that are unlikely to return a descriptor soon.
     pub slow_connects: Pool,
     /// Those of `slow_connects` that continue after their streams have closed.
@@ -143,6 +150,7 @@ impl Admission {
                 max_circuits,
                 serves_streams: true,
             }),
+            flows: FlowTable::default(),
             slow_connects: Pool::default(),
             cancelled_opens: Pool::default(),
         })
@@ -203,6 +211,24 @@ impl Admission {
     }
 
     pub fn admit_stream(&self, circuit: Holder) -> Result<StreamLeases, StreamRefusal> {
+        self.admit_stream_of_class(RequestClass::Stream, circuit)
+    }
+
+    /// Admits the stream of a datagram flow, which then also needs [`Self::acquire_flow_slot`].
+    pub fn admit_flow(&self, circuit: Holder) -> Result<StreamLeases, StreamRefusal> {
+        self.admit_stream_of_class(RequestClass::Flow, circuit)
+    }
+
+    pub fn acquire_flow_slot(&self, circuit: Holder) -> Option<FlowSlot> {
+        let capacity = self.get_snapshot(None).0.compute_datagram_flow_limit();
+        self.flows.acquire_slot(circuit, capacity, Instant::now())
+    }
+
+    fn admit_stream_of_class(
+        &self,
+        class: RequestClass,
+        circuit: Holder,
+    ) -> Result<StreamLeases, StreamRefusal> {
         let create_leases = |ledger: &Ledger| {
             let create_lease = |pool: &Pool| pool.create_lease(Some(circuit), UNIT_WEIGHT);
             StreamLeases {
@@ -210,7 +236,7 @@ impl Admission {
                 connecting: [&ledger.descriptors, &ledger.connecting_streams].map(create_lease),
             }
         };
-        let result = self.admit_request(RequestClass::Stream, Some(circuit), create_leases);
+        let result = self.admit_request(class, Some(circuit), create_leases);
         result.map_err(|Refusal { reason, scope }| {
             self.data_path.count_refusal(reason);
             let answer = match scope {
@@ -373,8 +399,18 @@ impl Admission {
         create_leases: impl FnOnce(&Ledger) -> T,
     ) -> Result<T, Refusal> {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
-        let (capacity, usage) = self.take_snapshot(state, requester, now);
-        let decision = policy::decide_admission(&capacity, &usage, class);
+        let mut eviction_count = 0;
+        let (capacity, usage, decision) = loop {
+            let (capacity, usage) = self.take_snapshot(state, requester, now);
+            let decision = policy::decide_admission(&capacity, &usage, class);
+            if !(decision.is_err_and(|refusal| class.may_evict_flow(refusal.reason))
+                && eviction_count < MAX_EVICTIONS_PER_REQUEST
+                && self.flows.evict_flow(class == RequestClass::Flow, now))
+            {
+                break (capacity, usage, decision);
+            }
+            eviction_count += 1;
+        };
         state
             .ledger
             .record_decision(&capacity, &usage, class, decision, now);

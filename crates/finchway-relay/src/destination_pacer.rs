@@ -74,11 +74,6 @@ impl DestinationPacer {
         );
     }
 
-    /// Charges a datagram that has left, whose packet has `wire_bytes`.
-    pub fn charge_datagram(&self, address: SocketAddr, wire_bytes: usize) {
-        self.charge_bytes(address, wire_bytes);
-    }
-
     /// Waits until `query_count` DNS queries may be sent to `server`, and charges them.
     pub async fn reserve_queries(
         &self,

@@ -237,6 +237,7 @@ impl Relay {
             .admission
             .set_serves_streams(settings.roles.exit);
         *state.exit.write() = exit;
+        state.exit_host.datagrams.report_reload();
         *state.settings.write() = settings;
         Ok(())
     }

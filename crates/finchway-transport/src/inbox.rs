@@ -131,14 +131,19 @@ impl Inboxes {
         self: &Arc<Self>,
         token: StreamToken,
     ) -> (LocalStream, Arc<dyn StreamIo>) {
+        let (application, io) = local_stream::create_pair(self.create_waker(token));
+        (application, Arc::new(io))
+    }
+
+    /// Returns a function that sends [`StreamCommand::Wake`] to the stream with `token`.
+    pub fn create_waker(self: &Arc<Self>, token: StreamToken) -> impl Fn() + Send + Sync + use<> {
         // A queued command holds the data path's end, which must not keep the queues alive.
         let inboxes = Arc::downgrade(self);
-        let (application, io) = local_stream::create_pair(move || {
+        move || {
             if let Some(inboxes) = inboxes.upgrade() {
                 inboxes.post_to_stream(token, StreamCommand::Wake);
             }
-        });
-        (application, Arc::new(io))
+        }
     }
 
     /// Exchanges the worker's queued requests with the empty `buffer`.

@@ -25,6 +25,16 @@ impl Egress {
             && self.uplink.get_ceiling().is_none()
     }
 
+    /// As [`Self::bypasses_uplink`]. UDP has no round trip that would reveal a destination on the LAN.
+    pub fn bypasses_uplink_with_datagrams(&self, has_loopback_peer: bool) -> bool {
+        has_loopback_peer && self.uplink.get_ceiling().is_none()
+    }
+
+    /// Charges datagrams whose packets have `wire_bytes`.
+    pub fn record_datagram_write(&self, wire_bytes: usize, now: Instant) {
+        self.uplink.charge_write(wire_bytes, now);
+    }
+
     /// Records `byte_count` bytes for an application's unpaced `socket`, which may cross the uplink.
     pub fn record_application_write(&self, socket: &dyn SocketIo, byte_count: usize) {
         if byte_count > 0

@@ -121,13 +121,17 @@ impl Context {
         }
         self.effects
             .push_back(Effect::RegisterSocket(index, socket.clone()));
-        Ok(self.sockets.insert_socket(socket.clone(), owner, pacing))
+        Ok(self
+            .sockets
+            .insert_socket(Some(socket.clone()), owner, pacing))
     }
 
     /// The socket's flows must have been removed from the scheduler.
     pub fn deregister_socket(&mut self, index: usize) {
         self.scheduler.unblock_socket(index);
-        let (socket, pacing) = self.sockets.remove_socket(index);
+        let (Some(socket), pacing) = self.sockets.remove_socket(index) else {
+            return;
+        };
         if pacing == Pacing::Paced {
             self.egress.remove_socket(index);
         }

@@ -109,7 +109,7 @@ impl Engine {
     fn find_link(&self, socket: usize) -> Option<LinkKey> {
         match self.context.sockets.get_owner(socket)? {
             SocketOwner::Link(key) => Some(key),
-            SocketOwner::Stream(_) => None,
+            SocketOwner::Stream(_) | SocketOwner::Datagrams(_) => None,
         }
     }
 

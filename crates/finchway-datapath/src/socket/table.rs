@@ -12,6 +12,8 @@ use crate::table::{LinkKey, StreamKey};
 pub(crate) enum SocketOwner {
     Link(LinkKey),
     Stream(StreamKey),
+    /// A stream with a [`DatagramIo`](crate::DatagramIo). Only the scheduler knows its index.
+    Datagrams(StreamKey),
 }
 
 /// A socket's index here also names it to the driver, egress and the scheduler.
@@ -22,7 +24,8 @@ pub(crate) struct SocketTable {
 }
 
 struct SocketEntry {
-    socket: Socket,
+    /// `None` for [`SocketOwner::Datagrams`].
+    socket: Option<Socket>,
     owner: SocketOwner,
     pacing: Pacing,
     retry_at: Option<Instant>,
@@ -33,7 +36,12 @@ impl SocketTable {
         self.entries.vacant_key()
     }
 
-    pub fn insert_socket(&mut self, socket: Socket, owner: SocketOwner, pacing: Pacing) -> usize {
+    pub fn insert_socket(
+        &mut self,
+        socket: Option<Socket>,
+        owner: SocketOwner,
+        pacing: Pacing,
+    ) -> usize {
         self.entries.insert(SocketEntry {
             socket,
             owner,
@@ -42,7 +50,7 @@ impl SocketTable {
         })
     }
 
-    pub fn remove_socket(&mut self, index: usize) -> (Socket, Pacing) {
+    pub fn remove_socket(&mut self, index: usize) -> (Option<Socket>, Pacing) {
         self.set_retry_timer(index, None);
         let entry = self.entries.remove(index);
         (entry.socket, entry.pacing)
@@ -61,7 +69,7 @@ impl SocketTable {
     }
 
     pub fn get_socket(&self, index: usize) -> Socket {
-        self.entries[index].socket.clone()
+        (self.entries[index].socket.clone()).expect("the owner has a TCP socket")
     }
 
     pub fn set_retry_timer(&mut self, index: usize, retry_at: Option<Instant>) {

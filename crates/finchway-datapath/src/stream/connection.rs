@@ -77,6 +77,12 @@ impl Connection {
         self.registration?.1
     }
 
+    /// Returns the index under which egress knows the connection's TCP socket.
+    pub fn get_egress_index(&self) -> Option<usize> {
+        let (index, flow) = self.registration?;
+        (flow.is_some() && self.io.get_socket().is_some()).then_some(index)
+    }
+
     pub fn get_peer_port(&self) -> Option<u16> {
         Some(self.io.get_socket()?.get_peer_address()?.port())
     }

@@ -38,6 +38,25 @@ pub trait StreamIo: Debug + Send + Sync {
     fn has_peer_closed(&self) -> bool;
 
     fn get_event_source(&self) -> EventSource<'_>;
+
+    fn as_datagram_io(&self) -> Option<&dyn DatagramIo> {
+        None
+    }
+}
+
+/// What a [`StreamIo`] adds whose bytes are records of a UDP socket's datagrams. The engine schedules its
+/// writes as it does those of a server's socket. Each write ends with the first packet that it sends.
+pub trait DatagramIo {
+    fn has_loopback_peer(&self) -> bool;
+
+    /// Returns the size, with headers, of the packets that have been sent since the previous call.
+    fn take_sent_bytes(&self) -> usize;
+
+    /// Fits the buffers to `spare_bytes`, as far as their minimum and maximum allow.
+    fn resize_buffers(&self, spare_bytes: usize);
+
+    /// Returns what the buffers can hold, in the kernel and in this process.
+    fn count_buffer_bytes(&self) -> usize;
 }
 
 /// How the engine learns that a [`StreamIo`] is ready.

@@ -33,6 +33,14 @@ const FAR_END_INCOMING_PERCENT: usize = 50;
 const STREAM_DESCRIPTOR_PERCENT: usize = 75;
 const STREAM_MEMORY_PERCENT: u64 = 80;
 
+/// What a datagram flow's buffers hold without spare memory: about three full datagrams in its socket,
+/// and four in this process. Those of all flows take at most this share.
+pub const MIN_FLOW_BUFFER_BYTES: usize = 16 * 1024;
+const FLOW_MEMORY_PERCENT: u64 = 25;
+
+/// Each flow has a task, and an eviction compares all of them.
+const MAX_DATAGRAM_FLOWS: u64 = 1024;
+
 /// The number of units that may be in use, and the reason for refusing one more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limit {
@@ -117,6 +125,13 @@ impl Capacity {
     /// Returns for how many circuits, and how many streams, the uplink has room.
     pub fn compute_flow_count(&self) -> usize {
         (self.uplink_rate).map_or(usize::MAX, |rate| (rate / UPLINK_RATE_PER_CIRCUIT) as usize)
+    }
+
+    /// Returns how many datagram flows an exit may have.
+    pub fn compute_datagram_flow_limit(&self) -> usize {
+        let flow_bytes = MIN_FLOW_BUFFER_BYTES as u64 + STREAM_STATE_BYTES;
+        let count = self.max_queue_memory / 100 * FLOW_MEMORY_PERCENT / flow_bytes;
+        count.clamp(1, MAX_DATAGRAM_FLOWS) as usize
     }
 
     /// Returns the limit on circuits, without any reserve.

@@ -71,6 +71,8 @@ pub enum RequestClass {
     /// A resume attempt at an exit becomes an ordinary circuit to an endpoint.
     ForwardedMove,
     Stream,
+    /// The stream of a datagram flow.
+    Flow,
     /// One more socket, for an address that a circuit's client chose.
     Destination,
     /// See [`RequestClass::for_connection`].
@@ -132,6 +134,13 @@ impl RequestClass {
             Self::Readmission { role } => role.is_guard_or_middle().then_some(role),
             _ => None,
         }
+    }
+
+    /// Returns whether the end of a datagram flow frees what this request lacks for `reason`.
+    pub fn may_evict_flow(self, reason: RefusalReason) -> bool {
+        use RefusalReason::{Descriptors, Memory, PeerShare, Streams};
+        matches!(reason, Streams | Descriptors | Memory)
+            || (reason == PeerShare && matches!(self, Self::Stream | Self::Flow))
     }
 
     /// Returns whether this asks a guard or middle for a slot for moving streams, which it cannot verify.
@@ -211,7 +220,7 @@ pub fn decide_admission(
                 return Err(limit.reason.into());
             }
         }
-        RequestClass::Stream => decide_stream(capacity, usage)?,
+        RequestClass::Stream | RequestClass::Flow => decide_stream(capacity, usage)?,
         RequestClass::Destination => check_destination(capacity, usage, usage.descriptors)?,
         RequestClass::IncomingConnection { max_per_holder } => {
             let limit = capacity.compute_incoming_limit();

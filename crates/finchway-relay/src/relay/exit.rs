@@ -2,7 +2,7 @@
 
 mod datagrams;
 mod flood_limits;
-mod flow_table;
+mod flow_io;
 mod host;
 mod late_addresses;
 mod own_networks;
@@ -34,7 +34,11 @@ pub use self::{
     host::{ExitHost, ExitStatus},
     racing::race_attempts,
 };
-use crate::{DaemonError, RelaySettings, admission::Holder, server::report_shortage};
+use crate::{
+    DaemonError, RelaySettings,
+    admission::{FlowSlot, Holder},
+    server::report_shortage,
+};
 
 /// The exit role under one version of the settings.
 pub struct Exit {
@@ -117,7 +121,7 @@ impl Exit {
         &self,
         target: &Target,
         listed_addresses: &[IpAddr],
-        circuit: Holder,
+        acquire_slot: impl Fn() -> Option<FlowSlot>,
     ) -> Result<DatagramSocket, ResetReason> {
         let (policy, Target { host, port, .. }) = (&self.datagram_policy, target);
         let open = async {
@@ -129,12 +133,22 @@ impl Exit {
                 self.select_allowed_addresses(policy, host, addresses, *port, listed_addresses)?;
             let result = race_attempts(addresses, |address| {
                 let source = self.select_source(address.ip());
-                self.host.datagrams.open_socket(address, source, circuit)
+                self.host
+                    .datagrams
+                    .open_socket(address, source, &acquire_slot)
             });
             result.await.map_err(select_failure)
         };
         open.await
             .inspect_err(|&reason| self.host.count_failure(reason))
+    }
+
+    /// Returns whether `datagram_policy` allows the destination of an open flow.
+    pub fn allows_datagrams(&self, destination: SocketAddr, listed_addresses: &[IpAddr]) -> bool {
+        let (address, port) = (destination.ip(), destination.port());
+        let (policy, host) = (&self.datagram_policy, address.to_string());
+        self.select_allowed_addresses(policy, &host, vec![address], port, listed_addresses)
+            != Err(ResetReason::NotPermitted)
     }
 
     /// Calls `connect` with the addresses of `host` that the policy allows, or with the reason why

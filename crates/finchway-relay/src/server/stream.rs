@@ -4,11 +4,10 @@ use std::{net::SocketAddr, time::Duration};
 
 use finchway_protocol::{
     identity::Identity,
+    message::TargetKind,
     reason::{RefusalReason, ResetReason},
 };
-use finchway_transport::{
-    LocalStream, Pacing, PendingStream, Permit, Reservation, reset_check::confirm_reset,
-};
+use finchway_transport::{Pacing, PendingStream, Permit, Reservation, reset_check::confirm_reset};
 use futures_util::future::BoxFuture;
 use tokio::{
     net::TcpStream,
@@ -29,10 +28,12 @@ const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CANCELLED_OPENS: usize = 8;
 const CANCELLED_OPEN_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// Accepts a stream with its [`StreamLeases::lasting`]. The result returns when the stream has ended.
+type StartTask = Box<dyn FnOnce(PendingStream, [Lease; 2]) -> BoxFuture<'static, ()> + Send>;
+
 pub enum StreamDestination {
     Socket(TcpStream),
-    /// A task of this process, which returns when the stream has ended.
-    Task(Box<dyn FnOnce(LocalStream) -> BoxFuture<'static, ()> + Send>),
+    Task(StartTask),
 }
 
 impl From<TcpStream> for StreamDestination {
@@ -102,7 +103,10 @@ pub fn open_stream(
         return stream.reject(ResetReason::Overloaded);
     }
     server.check_descriptors();
-    let result = server.admission.admit_stream(circuit);
+    let result = match stream.target.kind {
+        TargetKind::Datagram => server.admission.admit_flow(circuit),
+        _ => server.admission.admit_stream(circuit),
+    };
     if result.is_err() && server.admission.is_uplink_scarce_for_streams() {
         server.uplink_exhausted.notify_waiters();
     }
@@ -131,11 +135,10 @@ pub fn open_stream(
             () = wait_for_cancellation(|| stream.is_closed(), &slow_connects, &cancelled_opens) => return,
         };
         match result.map(|result| result.map(Into::into)) {
-            Ok(Ok(StreamDestination::Task(serve_stream))) => {
-                let permit = StreamPermit::new(lasting, registration, None);
-                let stream = stream.accept_local(Box::new(permit));
+            Ok(Ok(StreamDestination::Task(start_task))) => {
+                let task = start_task(stream, lasting);
                 drop((guard, connecting));
-                return serve_stream(stream).await;
+                return task.await;
             }
             Ok(Ok(StreamDestination::Socket(socket))) => {
                 let addresses = socket.local_addr().ok().zip(socket.peer_addr().ok());

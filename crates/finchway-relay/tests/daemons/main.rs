@@ -1,6 +1,7 @@
 //! Runs real relays and endpoints on loopback, against correct and misbehaving peers.
 
 mod admission;
+mod datagrams;
 mod endpoint;
 mod extensions;
 mod floods;

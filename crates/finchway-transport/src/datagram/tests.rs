@@ -1,10 +1,10 @@
 use tokio::{
-    io::{DuplexStream, duplex},
+    io::{AsyncReadExt, DuplexStream, duplex},
     sync::mpsc,
     time::{interval, timeout},
 };
 
-use super::*;
+use super::{codec::ACKNOWLEDGEMENT_TAG, *};
 
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const ONE_WAY_DELAY: Duration = Duration::from_millis(60);
@@ -122,9 +122,9 @@ async fn a_peer_that_acknowledges_without_reading_causes_bounded_buffers() {
     let (stream, mut peer) = duplex(64);
     let mut channel = DatagramChannel::new(stream, ACKNOWLEDGEMENT_TIMEOUT);
     for _ in 0..1000 {
-        let previous_bytes = channel.get_byte_counts().0;
+        let previous_bytes = channel.codec.get_byte_counts().0;
         channel.send_datagram(&[0; PAYLOAD_BYTES]);
-        let (sent_bytes, _) = channel.get_byte_counts();
+        let (sent_bytes, _) = channel.codec.get_byte_counts();
         if sent_bytes > previous_bytes {
             peer.write_u16(ACKNOWLEDGEMENT_TAG).await.unwrap();
             peer.write_u64(sent_bytes).await.unwrap();
@@ -132,5 +132,5 @@ async fn a_peer_that_acknowledges_without_reading_causes_bounded_buffers() {
         let result = timeout(Duration::from_millis(1), channel.receive_datagram()).await;
         assert!(result.is_err());
     }
-    assert!(channel.output.len() + channel.queued_bytes < 3 * MAX_QUEUED_BYTES);
+    assert!(channel.codec.count_buffered_bytes() < 3 * MAX_QUEUED_BYTES);
 }

@@ -244,7 +244,13 @@ impl PendingStream {
         destination
     }
 
-    fn connect_io(mut self, io: Arc<dyn StreamIo>, pacing: Pacing, permit: Permit) {
+    /// Returns the function that a [`StreamIo`] without a socket must call when its readiness changes.
+    pub fn create_waker(&self) -> impl Fn() + Send + Sync + use<> {
+        self.inboxes.create_waker(self.token)
+    }
+
+    /// Like [`Self::accept`], for any kind of destination.
+    pub fn connect_io(mut self, io: Arc<dyn StreamIo>, pacing: Pacing, permit: Permit) {
         self.rejection = None;
         (self.inboxes).post_to_stream(self.token, StreamCommand::Connect { io, pacing, permit });
     }

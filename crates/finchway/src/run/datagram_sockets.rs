@@ -4,7 +4,9 @@
 //! may use itself, and could send no ICMP error.
 
 use std::{
-    io::{self, IoSliceMut},
+    collections::HashSet,
+    fs::File,
+    io::{self, IoSliceMut, Seek},
     net::{IpAddr, SocketAddr},
     os::fd::AsRawFd,
 };
@@ -32,6 +34,8 @@ pub struct DatagramSockets {
     /// The firewall diverts datagrams to it.
     pub listener: Socket,
     raw_socket: Socket,
+    /// The kernel's lists of UDP sockets. An open file keeps showing the namespace.
+    socket_lists: Vec<File>,
 }
 
 impl DatagramSockets {
@@ -49,10 +53,29 @@ impl DatagramSockets {
             Type::from(libc::SOCK_RAW),
             Protocol::from(libc::IPPROTO_RAW),
         );
+        // An IPv6 socket can send IPv4 too. A kernel without IPv6 has only the first list.
+        let mut socket_lists = vec![File::open("/proc/thread-self/net/udp")?];
+        socket_lists.extend(File::open("/proc/thread-self/net/udp6"));
         Ok(Self {
             listener,
+            socket_lists,
             raw_socket: Socket::new(domain, raw_type.nonblocking(), Some(protocol))?,
         })
+    }
+
+    /// Returns the local ports of the namespace's UDP sockets.
+    pub fn list_bound_ports(&self) -> io::Result<HashSet<u16>> {
+        let parse_port = |line: &str| {
+            let (_, port) = line.split_whitespace().nth(1)?.split_once(':')?;
+            u16::from_str_radix(port, 16).ok()
+        };
+        let mut ports = HashSet::new();
+        // A pass can skip a socket if another one closes meanwhile.
+        for mut file in self.socket_lists.iter().chain(&self.socket_lists) {
+            file.rewind()?;
+            ports.extend(io::read_to_string(file)?.lines().filter_map(parse_port));
+        }
+        Ok(ports)
     }
 
     /// Returns the addresses and the length of the program's next datagram.

@@ -326,3 +326,63 @@ fn a_client_gets_a_flow_while_another_one_holds_all_of_the_exit() {
     testnet.manifest.clients.reverse();
     Association::open(&testnet).wait_for_echo(&encode_datagram(port, b"other client"));
 }
+
+#[test]
+fn flows_under_run_end_with_their_sockets() {
+    run_in_namespaces(|| {
+        let (testnet, _exit) = start_routed_network(&[]);
+        let (mut shell, server) = (Shell::start(&testnet, &[]), bind_socket("192.0.2.1"));
+        server.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let path = format!("/dev/udp/192.0.2.1/{}", server.local_addr().unwrap().port());
+        shell.execute(&format!("exec 3<>{path}; echo open >&3"));
+        let (_, open_source) = receive_datagram(&server).unwrap();
+        shell.execute(&format!("echo closed >{path}"));
+        let (_, closed_source) = receive_datagram(&server).unwrap();
+        let has_socket = |source: SocketAddr| {
+            let filter = format!("sport = :{}", source.port());
+            !create_command("ss")
+                .args(["-Hun", &filter])
+                .read_text()
+                .is_empty()
+        };
+        // An idle flow lasts for 120 s.
+        wait_until("the exit has closed the flow", || {
+            !has_socket(closed_source)
+        });
+        assert!(has_socket(open_source));
+    });
+}
+
+#[test]
+fn a_paused_exit_sends_no_datagram_of_a_flow_that_has_ended() {
+    let (testnet, server) = (Testnet::start(&[]), bind_socket("127.0.0.1"));
+    let (association, port) = (
+        Association::open(&testnet),
+        server.local_addr().unwrap().port(),
+    );
+    let send_until_received = |payload: &[u8]| {
+        let mut source = None;
+        wait_until("the server receives the datagram", || {
+            association
+                .socket
+                .send(&encode_datagram(port, payload))
+                .unwrap();
+            let mut datagrams = std::iter::from_fn(|| receive_datagram(&server));
+            source = datagrams.find(|(received, _)| received == payload);
+            source.is_some()
+        });
+        source.unwrap().1
+    };
+    let first_source = send_until_received(b"before the pause");
+    let paused_exit = find_used_relay(&testnet, 2);
+    send_signal(paused_exit.pid, Signal::STOP);
+    wait_until("another exit has the flow", || {
+        send_until_received(b"during the pause") != first_source
+    });
+    send_signal(paused_exit.pid, Signal::CONT);
+    wait_until("the exit has closed the first flow", || {
+        fetch_status(paused_exit)["relay"]["data_path"]["stream_count"] == 0
+    });
+    let mut datagrams = std::iter::from_fn(|| receive_datagram(&server));
+    assert_eq!(datagrams.find(|(_, source)| *source == first_source), None);
+}

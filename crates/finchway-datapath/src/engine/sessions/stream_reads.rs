@@ -144,7 +144,7 @@ impl Sessions {
         let stream = &mut *self.streams[key];
         if let byte_count @ 1.. = stream.update_drain(&mut self.read_buffer, limit, context.now)
             && let Some(connection) = &stream.connection
-            && let Some((index, Some(_))) = connection.registration
+            && let Some(index) = connection.get_egress_index()
         {
             context.statistics.received_bytes += byte_count as u64;
             context.egress.record_read(index, byte_count, context.now);
@@ -199,7 +199,7 @@ impl Sessions {
                 Demand::Low => Source::Local,
                 demand => Source::Declared(demand),
             };
-        if let Some((index, Some(_))) = connection.registration {
+        if let Some(index) = connection.get_egress_index() {
             context.statistics.record_read(byte_count);
             context.egress.record_read(index, byte_count, context.now);
         }

@@ -32,6 +32,14 @@ impl Sessions {
         };
         let io = connection.io.clone();
         let EventSource::Socket(socket) = io.get_event_source() else {
+            if let Some(datagrams) = io.as_datagram_io() {
+                datagrams.resize_buffers(context.memory.get_base_window_limit());
+                let owner = SocketOwner::Datagrams(key);
+                let index = context.sockets.insert_socket(None, owner, Pacing::Unpaced);
+                let flow =
+                    (context.scheduler).add_flow(index, FlowClass::Destination, FlowOwner::Socket);
+                connection.registration = Some((index, Some(flow)));
+            }
             connection.poll_readiness();
             self.streams[key].connection = Some(connection);
             return true;
@@ -157,17 +165,7 @@ impl Sessions {
         forwarder: &mut Forwarder,
         context: &mut Context,
     ) -> usize {
-        let registration = self.streams[key]
-            .connection
-            .as_ref()
-            .and_then(|connection| connection.registration);
-        let (socket, _) = registration.expect("the socket is registered");
-        let selection = context
-            .scheduler
-            .select_flow(socket, urgency, context.egress.get_rate());
-        let quantum = selection
-            .map_or(0, |(_, quantum)| quantum)
-            .max(MIN_DESTINATION_WRITE);
+        let (socket, quantum) = self.find_destination_turn(key, urgency, context);
         let bypasses_uplink = context.egress.bypasses_uplink(socket);
         let limit = if bypasses_uplink {
             granted_bytes.min(IO_BUFFER_SIZE)
@@ -175,18 +173,88 @@ impl Sessions {
             limit.min(quantum)
         };
         let byte_count = self.write_stream_data(key, limit.max(MIN_DESTINATION_WRITE), context);
+        let wire_bytes =
+            (!bypasses_uplink && byte_count > 0).then(|| to_low_rate_wire_bytes(byte_count));
+        self.record_destination_service(key, urgency, byte_count, wire_bytes, forwarder, context);
+        context
+            .egress
+            .record_destination_write(socket, byte_count, urgency, context.now);
+        context.count_write(byte_count);
+        self.update_stream(key, forwarder, context);
+        byte_count
+    }
+
+    /// As [`Self::write_destination`]. A flow pays for its headers, or empty datagrams would be free.
+    pub fn write_datagrams(
+        &mut self,
+        key: StreamKey,
+        urgency: Urgency,
+        limit: usize,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) -> usize {
+        let (_, quantum) = self.find_destination_turn(key, urgency, context);
+        let stream = &mut *self.streams[key];
+        let io = (stream.connection.as_ref()).map(|connection| connection.io.clone());
+        let datagrams =
+            (io.as_ref().and_then(|io| io.as_datagram_io())).expect("the stream has datagrams");
+        let mut byte_count = 0;
+        while byte_count < limit.min(quantum).max(1)
+            && stream.deliver_data(usize::MAX, &context.memory, context.now) > 0
+        {
+            byte_count += datagrams.take_sent_bytes();
+            // A short write does not mean that the connection is full.
+            stream
+                .connection
+                .iter_mut()
+                .for_each(Connection::poll_readiness);
+        }
+        let bypasses_uplink =
+            (context.egress).bypasses_uplink_with_datagrams(datagrams.has_loopback_peer());
+        let wire_bytes = (!bypasses_uplink && byte_count > 0).then_some(byte_count);
+        if wire_bytes.is_some() {
+            context
+                .egress
+                .record_datagram_write(byte_count, context.now);
+        }
+        self.record_destination_service(key, urgency, byte_count, wire_bytes, forwarder, context);
+        self.update_stream(key, forwarder, context);
+        byte_count
+    }
+
+    /// Returns the socket index of a paced stream, and its quantum.
+    fn find_destination_turn(
+        &self,
+        key: StreamKey,
+        urgency: Urgency,
+        context: &Context,
+    ) -> (usize, usize) {
+        let connection = self.streams[key].connection.as_ref();
+        let registration = connection.and_then(|connection| connection.registration);
+        let (socket, _) = registration.expect("the socket is registered");
+        let selection = (context.scheduler).select_flow(socket, urgency, context.egress.get_rate());
+        let quantum = selection.map_or(0, |(_, quantum)| quantum);
+        (socket, quantum.max(MIN_DESTINATION_WRITE))
+    }
+
+    /// `wire_bytes` is what the write has taken of the uplink, if anything.
+    fn record_destination_service(
+        &self,
+        key: StreamKey,
+        urgency: Urgency,
+        byte_count: usize,
+        wire_bytes: Option<usize>,
+        forwarder: &Forwarder,
+        context: &mut Context,
+    ) {
         let stream = &self.streams[key];
         let flow = stream.connection.as_ref().and_then(Connection::get_flow);
         let flow = flow.expect("the socket is paced");
-        if !bypasses_uplink && byte_count > 0 {
+        if let Some(wire_bytes) = wire_bytes {
             if urgency == Urgency::Interactive {
-                context.statistics.record_interactive_write(byte_count);
+                context.statistics.unmetered_interactive_bytes += wire_bytes;
             }
-            (context.scheduler).record_low_rate_load(
-                flow,
-                to_low_rate_wire_bytes(byte_count),
-                context.now,
-            );
+            (context.scheduler).record_low_rate_load(flow, wire_bytes, context.now);
         }
         if let Some(channel) = (stream.attachment.as_ref()).and_then(|to| forwarder.get(to.channel))
         {
@@ -200,11 +268,5 @@ impl Sessions {
         context
             .scheduler
             .record_service(flow, byte_count, backlog, context.now);
-        context
-            .egress
-            .record_destination_write(socket, byte_count, urgency, context.now);
-        context.count_write(byte_count);
-        self.update_stream(key, forwarder, context);
-        byte_count
     }
 }

@@ -17,7 +17,6 @@ use crate::{
     statistics::EvictionReason,
     stream::{
         client_end::StreamEvent,
-        connection::Connection,
         ending::EndingEvent,
         state::{EndingAction, Side, StreamState},
     },
@@ -303,13 +302,15 @@ impl Sessions {
         let stream = &mut *self.streams[key];
         if byte_count > 0 {
             stream.traffic.record_data(byte_count, demand, context.now);
-            if let Some(flow) = stream.connection.as_ref().and_then(Connection::get_flow) {
-                context.scheduler.record_arrival(
-                    flow,
-                    byte_count,
-                    Source::Declared(demand),
-                    context.now,
-                );
+            if let Some(connection) = &stream.connection
+                && let Some(flow) = connection.get_flow()
+            {
+                // A client drops the datagrams beyond their window, so only a queue here shows that backlog.
+                let source = match demand {
+                    Demand::Low if connection.io.as_datagram_io().is_some() => Source::Local,
+                    demand => Source::Declared(demand),
+                };
+                (context.scheduler).record_arrival(flow, byte_count, source, context.now);
             }
         }
         if self.updated_streams.last() != Some(&key) {

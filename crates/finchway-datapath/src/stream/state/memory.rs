@@ -91,7 +91,9 @@ impl StreamState {
         let window_bytes =
             receiver.get_undelivered_bytes() + usize::from(is_backed) * receiver.get_open_credit();
         let kernel_bytes = self.connection.as_ref().map_or(0, |connection| {
-            connection.input.get_chargeable_bytes() + self.usage.estimate_send_buffer_bytes()
+            connection.input.get_chargeable_bytes()
+                + self.usage.estimate_send_buffer_bytes()
+                + (connection.io.as_datagram_io()).map_or(0, |io| io.count_buffer_bytes())
         });
         let buffer_bytes = receiver.get_allocated_bytes();
         let min_buffer_bytes = buffer_bytes.min(MIN_RECEIVE_BUFFER_BYTES);
@@ -128,7 +130,11 @@ impl StreamState {
     /// drained, so call this several times a second.
     pub fn maintain_buffers(&mut self, memory: &MemoryAccount, now: Instant) {
         self.measure_send_buffer();
-        self.release_delivered_bytes(self.get_window_memory(memory), now);
+        let window_memory = self.get_window_memory(memory);
+        if let Some(io) = (self.connection.as_ref()).and_then(|to| to.io.as_datagram_io()) {
+            io.resize_buffers(window_memory.max_base_bytes);
+        }
+        self.release_delivered_bytes(window_memory, now);
         if memory.needs_idle_credit() && self.is_confirmed() && self.receiver.poll_reclaim(now) {
             self.sender.request_reclaim();
             self.usage.backlog_offset = self.get_confirmed_offset();

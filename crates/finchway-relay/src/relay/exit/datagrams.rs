@@ -1,4 +1,4 @@
-//! Forwards a datagram flow between its stream and a connected UDP socket.
+//! Opens an exit's datagram flows, each of which has a connected UDP socket.
 
 use std::{
     io,
@@ -7,78 +7,50 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
 };
 
 use finchway_protocol::reason::ResetReason;
-use finchway_transport::{
-    LocalStream,
-    datagram::{DatagramChannel, IDLE_TIMEOUT, MAX_DATAGRAM_BYTES},
-};
-use rustix::{
-    io::Errno,
-    net::{SendFlags, send, sockopt::set_socket_recv_buffer_size},
-};
-use tokio::net::UdpSocket;
+use finchway_transport::{Pacing, PendingStream, datagram::MAX_DATAGRAM_BYTES};
+use rustix::io::Errno;
+use tokio::{net::UdpSocket, sync::watch};
 
 use super::{
-    flood_limits::{FlowLimit, NetworkLimits},
-    flow_table::{FlowSlot, FlowTable},
+    flood_limits::NetworkLimits,
+    flow_io::{Flow, FlowIo},
 };
 use crate::{
-    admission::Holder,
-    destination_pacer::{DestinationPacer, count_ipv6_bytes},
+    admission::{FlowSlot, Lease},
+    destination_pacer::count_ipv6_bytes,
     server::report_shortage,
 };
-
-/// A flow's buffers outside `max_queue_memory` hold about 5 KiB, and under 200 KiB at worst.
-const MAX_FLOWS: usize = 1024;
-
-/// The socket is always read, so its buffer only has to cover a scheduling delay. Linux doubles it.
-const SOCKET_BUFFER_BYTES: usize = 64 * 1024;
-
-/// A flow that drops most of its server's bytes for this long is closed, since they fill the downlink.
-const OVERLOAD_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The Ethernet, IPv4 and UDP headers.
 const HEADER_BYTES: usize = 42;
 
 /// What the flows of one exit share.
+#[derive(Default)]
 pub struct DatagramHost {
-    flows: FlowTable,
-    network_limits: NetworkLimits,
-    pacer: DestinationPacer,
+    pub(super) network_limits: NetworkLimits,
     traffic_bytes: AtomicU64,
+    reloads: watch::Sender<()>,
 }
 
-/// A flow whose stream has not been accepted yet.
 pub struct DatagramSocket {
-    socket: UdpSocket,
-    destination: SocketAddr,
-    host: Arc<DatagramHost>,
-    slot: FlowSlot,
+    pub(super) socket: UdpSocket,
+    pub(super) destination: SocketAddr,
+    pub(super) host: Arc<DatagramHost>,
+    pub(super) slot: FlowSlot,
 }
 
 impl DatagramHost {
-    pub fn new(pacer: DestinationPacer) -> Arc<Self> {
-        Arc::new(Self {
-            flows: FlowTable::new(MAX_FLOWS),
-            network_limits: NetworkLimits::default(),
-            pacer,
-            traffic_bytes: AtomicU64::new(0),
-        })
-    }
-
     /// Returns the size of the packets that all flows have sent and received.
     pub fn get_traffic_bytes(&self) -> u64 {
         self.traffic_bytes.load(Relaxed)
     }
 
-    /// Returns the size of the packet, and adds it to the traffic.
-    fn count_packet(&self, peer: SocketAddr, payload_bytes: usize) -> usize {
-        let wire_bytes = HEADER_BYTES + count_ipv6_bytes(peer, 1) + payload_bytes;
-        self.traffic_bytes.fetch_add(wire_bytes as u64, Relaxed);
-        wire_bytes
+    /// Makes each flow check whether its destination is still allowed.
+    pub fn report_reload(&self) {
+        self.reloads.send_replace(());
     }
 
     /// Sends nothing. The kernel chooses the source port, and the address too if `source` is `None`.
@@ -86,7 +58,7 @@ impl DatagramHost {
         self: &Arc<Self>,
         destination: SocketAddr,
         source: Option<IpAddr>,
-        circuit: Holder,
+        acquire_slot: impl FnOnce() -> Option<FlowSlot>,
     ) -> Result<DatagramSocket, ResetReason> {
         let (wildcard, route_failure) = match destination {
             SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED.into(), ResetReason::EgressFailed),
@@ -94,7 +66,6 @@ impl DatagramHost {
         };
         let connect = async {
             let socket = UdpSocket::bind((source.unwrap_or(wildcard), 0)).await?;
-            set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
             socket.connect(destination).await?;
             io::Result::Ok(socket)
         };
@@ -104,55 +75,51 @@ impl DatagramHost {
             }
             _ => route_failure,
         })?;
-        // Only a flow that has a route may evict another.
-        let slot = self.flows.acquire_slot(circuit, Instant::now());
         Ok(DatagramSocket {
             socket,
             destination,
             host: self.clone(),
-            slot: slot.ok_or(ResetReason::Overloaded)?,
+            // Only a flow that has a route may evict another.
+            slot: acquire_slot().ok_or(ResetReason::Overloaded)?,
         })
     }
 }
 
 impl DatagramSocket {
-    /// Returns when the flow has ended, and resets `stream`.
-    pub async fn forward_datagrams(self, stream: LocalStream) {
-        let (socket, host, destination) = (&self.socket, &self.host, self.destination);
-        let mut channel = DatagramChannel::new(stream, IDLE_TIMEOUT);
-        let mut limit = FlowLimit::new(destination.ip(), Instant::now());
-        let (mut check_time, mut checked_counts) = (Instant::now(), (0, 0));
-        // The extra byte reveals an oversized datagram.
-        let mut buffer = [0; MAX_DATAGRAM_BYTES + 1];
-        loop {
-            self.slot.record_use(Instant::now());
+    /// Connects `stream` to this socket. The result serves the flow, and resets `stream` when the flow
+    /// has ended, or when `is_allowed` rejects its destination after a reload.
+    pub fn accept_stream<F: Fn(SocketAddr) -> bool>(
+        self,
+        stream: PendingStream,
+        leases: [Lease; 2],
+        is_allowed: F,
+    ) -> impl Future<Output = ()> + use<F> {
+        self.slot.hold_leases(leases);
+        let (destination, mut reloads) = (self.destination, self.host.reloads.subscribe());
+        let aborter = stream.create_aborter();
+        let flow = Arc::new(Flow::new(self, stream.create_waker()));
+        stream.connect_io(Arc::new(FlowIo(flow.clone())), Pacing::Paced, Box::new(()));
+        async move {
+            // The first check covers a reload during the open.
+            let wait_until_forbidden =
+                async move { while is_allowed(destination) && reloads.changed().await.is_ok() {} };
             tokio::select! {
-                () = self.slot.wait_for_eviction() => break,
-                result = channel.receive_datagram() => {
-                    let Ok(payload) = result else { break };
-                    if limit.try_send(&host.network_limits, Instant::now())
-                        && send(socket, &payload, SendFlags::empty()).is_ok()
-                    {
-                        let wire_bytes = host.count_packet(destination, payload.len());
-                        host.pacer.charge_datagram(destination, wire_bytes);
-                    }
-                }
-                // An error reports an ICMP message, which is no answer.
-                result = socket.recv(&mut buffer) => if let Ok(length) = result {
-                    let now = Instant::now();
-                    limit.record_answer(now);
-                    host.count_packet(destination, length);
-                    channel.send_datagram(&buffer[..length]);
-                    if now - check_time >= OVERLOAD_INTERVAL {
-                        let counts @ (sent_bytes, dropped_bytes) = channel.get_byte_counts();
-                        if dropped_bytes - checked_counts.1 > sent_bytes - checked_counts.0 {
-                            break;
-                        }
-                        (check_time, checked_counts) = (now, counts);
-                    }
-                }
+                () = flow.receive_datagrams() => {}
+                () = wait_until_forbidden => {}
             }
+            flow.end_flow();
+            aborter.abort_stream(ResetReason::ConnectionReset);
         }
-        channel.into_stream().reset();
+    }
+
+    /// Returns the size of the packets of `datagram_count` datagrams, and adds it to the traffic.
+    pub(super) fn count_packets(&self, datagram_count: usize, payload_bytes: usize) -> usize {
+        let fragment_count = payload_bytes.div_ceil(MAX_DATAGRAM_BYTES).max(1);
+        let header_bytes = HEADER_BYTES + count_ipv6_bytes(self.destination, 1);
+        let wire_bytes = datagram_count * (fragment_count * header_bytes + payload_bytes);
+        self.host
+            .traffic_bytes
+            .fetch_add(wire_bytes as u64, Relaxed);
+        wire_bytes
     }
 }

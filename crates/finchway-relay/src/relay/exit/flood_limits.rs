@@ -1,6 +1,8 @@
 //! Limits the datagrams to hosts that do not answer. Unlike TCP, UDP needs no consent of its receiver.
+//! Nor can a receiver slow its sender, so a flow whose server sends too much is closed.
 
 use std::{
+    mem,
     net::IpAddr,
     num::NonZero,
     time::{Duration, Instant},
@@ -23,6 +25,25 @@ const NETWORK_RATE: f64 = 50.0;
 
 /// Evicting a network's bucket takes this many flows to other networks, and gains one burst.
 const MAX_NETWORKS: NonZero<usize> = NonZero::new(16 * 1024).unwrap();
+
+/// A flow that drops most of its server's bytes for this long is closed, since they fill the downlink.
+const OVERLOAD_DURATION: Duration = Duration::from_secs(5);
+
+/// Drops that are further apart belong to separate bursts.
+const MAX_DROP_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct OverloadDetector {
+    /// The sent and the dropped bytes at the previous check.
+    counts: (u64, u64),
+    period: Option<DropPeriod>,
+}
+
+struct DropPeriod {
+    started_at: Instant,
+    dropped_at: Instant,
+    initial_counts: (u64, u64),
+}
 
 pub struct NetworkLimits(Mutex<LruCache<IpNet, TokenBucket>>);
 
@@ -65,6 +86,27 @@ impl FlowLimit {
     }
 }
 
+impl OverloadDetector {
+    /// Takes a flow's totals. Call it more often than [`MAX_DROP_INTERVAL`].
+    pub fn is_overloaded(&mut self, sent_bytes: u64, dropped_bytes: u64, now: Instant) -> bool {
+        let previous_counts = mem::replace(&mut self.counts, (sent_bytes, dropped_bytes));
+        if dropped_bytes == previous_counts.1 {
+            (self.period).take_if(|period| now - period.dropped_at >= MAX_DROP_INTERVAL);
+            return false;
+        }
+        let period = self.period.get_or_insert(DropPeriod {
+            started_at: now,
+            dropped_at: now,
+            initial_counts: previous_counts,
+        });
+        period.dropped_at = now;
+        let period = (self.period).take_if(|period| now - period.started_at >= OVERLOAD_DURATION);
+        period.is_some_and(|DropPeriod { initial_counts, .. }| {
+            dropped_bytes - initial_counts.1 > sent_bytes - initial_counts.0
+        })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -84,6 +126,28 @@ mod tests {
         assert_eq!(count_sent(&mut flow, &networks, answer_time), 1000);
         let expiry_time = answer_time + CONFIRMATION_LIFETIME;
         assert_eq!(count_sent(&mut flow, &networks, expiry_time), 10);
+    }
+
+    #[test]
+    fn only_lasting_drops_of_most_bytes_are_an_overload() {
+        // Each check is half a second after the previous one, and follows 1,000 sent bytes.
+        for (drop_period, dropped_bytes, expected) in [
+            (1, 2000, Some(10)),
+            (1, 500, None),
+            (16, 100_000, None),
+            (4, 100_000, None),
+        ] {
+            let (mut detector, start_time) = (OverloadDetector::default(), Instant::now());
+            let index = (0..100).find(|index| {
+                let now = start_time + Duration::from_millis(500 * index);
+                let dropped_bytes = (1 + index / drop_period) * dropped_bytes;
+                detector.is_overloaded((1 + index) * 1000, dropped_bytes, now)
+            });
+            assert_eq!(
+                index, expected,
+                "{dropped_bytes} bytes per {drop_period} checks"
+            );
+        }
     }
 
     #[test]

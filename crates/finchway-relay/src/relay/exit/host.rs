@@ -76,7 +76,7 @@ impl ExitHost {
     pub fn register_in(registry: &mut Registry, pacer: DestinationPacer) -> Self {
         let now = Instant::now();
         let host = Self {
-            datagrams: DatagramHost::new(pacer.clone()),
+            datagrams: Arc::default(),
             resolver: Resolver::new(pacer.clone()),
             pacer,
             interface_networks: Mutex::default(),

@@ -1,0 +1,193 @@
+//! Divides an exit's datagram flows evenly among circuits, and gives up flows whose room is needed.
+//!
+//! An exit cannot tell which circuits belong to one client, so no limit per circuit keeps room for
+//! the others. A full exit evicts instead. That costs a flow only its source port, since its client
+//! opens another one with the next datagram.
+
+use std::{
+    cmp::Reverse,
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::{Holder, Lease};
+
+/// A flow without a datagram for this long yields to any request. Most queries have their answer sooner.
+const IDLE_DURATION: Duration = Duration::from_secs(2);
+
+/// The flows of a circuit with more also yield to TCP while they are in use. A call has fewer.
+const MAX_PROTECTED_FLOWS: usize = 16;
+
+/// No list is empty.
+type FlowLists = HashMap<Holder, Vec<Arc<Flow>>>;
+
+/// A clone shares the flows.
+#[derive(Clone, Default)]
+pub struct FlowTable {
+    by_circuit: Arc<Mutex<FlowLists>>,
+}
+
+/// A flow's entry, which is free again when this is dropped.
+pub struct FlowSlot {
+    table: FlowTable,
+    circuit: Holder,
+    flow: Arc<Flow>,
+}
+
+struct Flow {
+    used_at: Mutex<Instant>,
+    /// An eviction releases these at once, so that the request which has caused it is admitted.
+    leases: Mutex<Option<[Lease; 2]>>,
+    eviction: Notify,
+}
+
+impl FlowTable {
+    /// If the table has `capacity` flows, evicts one of a circuit that has more than its share, or an idle
+    /// one of a circuit that has no fewer than `circuit`. A circuit's first flow is always admitted.
+    pub fn acquire_slot(&self, circuit: Holder, capacity: usize, now: Instant) -> Option<FlowSlot> {
+        let by_circuit = &mut *self.by_circuit.lock();
+        let own_count = by_circuit.get(&circuit).map_or(0, Vec::len);
+        let is_evictable = |count, is_idle| {
+            own_count == 0 || count > own_count + 1 || (is_idle && count >= own_count)
+        };
+        if by_circuit.values().map(Vec::len).sum::<usize>() >= capacity
+            && !evict_flow(by_circuit, is_evictable, now)
+        {
+            return None;
+        }
+        let flow = Arc::new(Flow {
+            used_at: Mutex::new(now),
+            leases: Mutex::default(),
+            eviction: Notify::new(),
+        });
+        by_circuit.entry(circuit).or_default().push(flow.clone());
+        Some(FlowSlot {
+            table: self.clone(),
+            circuit,
+            flow,
+        })
+    }
+
+    /// Makes room for another request. Returns false if no flow yields to it.
+    pub fn evict_flow(&self, is_for_flow: bool, now: Instant) -> bool {
+        // Flows that are in use would otherwise replace each other with each datagram.
+        let is_evictable =
+            |count, is_idle| is_idle || (!is_for_flow && count > MAX_PROTECTED_FLOWS);
+        evict_flow(&mut self.by_circuit.lock(), is_evictable, now)
+    }
+}
+
+impl FlowSlot {
+    pub fn hold_leases(&self, leases: [Lease; 2]) {
+        *self.flow.leases.lock() = Some(leases);
+    }
+
+    pub fn record_use(&self, now: Instant) {
+        *self.flow.used_at.lock() = now;
+    }
+
+    pub async fn wait_for_eviction(&self) {
+        self.flow.eviction.notified().await;
+    }
+}
+
+impl Drop for FlowSlot {
+    fn drop(&mut self) {
+        remove_flow(&mut self.table.by_circuit.lock(), self.circuit, &self.flow);
+    }
+}
+
+/// Evicts the least recently used flow of the circuits that have the most. `is_evictable` takes the
+/// count of a flow's circuit, and whether the flow is idle.
+fn evict_flow(
+    by_circuit: &mut FlowLists,
+    is_evictable: impl Fn(usize, bool) -> bool,
+    now: Instant,
+) -> bool {
+    let candidates = by_circuit.iter().flat_map(|(circuit, flows)| {
+        (flows.iter()).map(|flow| (flows.len(), *flow.used_at.lock(), *circuit, flow))
+    });
+    let Some((circuit, flow)) = candidates
+        .filter(|&(count, used_at, ..)| is_evictable(count, now - used_at >= IDLE_DURATION))
+        .min_by_key(|&(count, used_at, ..)| (Reverse(count), used_at))
+        .map(|(.., circuit, flow)| (circuit, flow.clone()))
+    else {
+        return false;
+    };
+    remove_flow(by_circuit, circuit, &flow);
+    flow.leases.lock().take();
+    flow.eviction.notify_one();
+    true
+}
+
+fn remove_flow(by_circuit: &mut FlowLists, circuit: Holder, flow: &Arc<Flow>) {
+    if let Some(flows) = by_circuit.get_mut(&circuit) {
+        flows.retain(|other| !Arc::ptr_eq(other, flow));
+        if flows.is_empty() {
+            by_circuit.remove(&circuit);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    fn is_evicted(slot: &FlowSlot) -> bool {
+        slot.wait_for_eviction().now_or_never().is_some()
+    }
+
+    #[test]
+    fn each_circuit_gets_an_equal_share_and_then_evicts_nothing() {
+        let (table, now) = (FlowTable::default(), Instant::now());
+        let circuits = [(); 3].map(|()| {
+            let circuit = Holder::create_unique();
+            Vec::from_iter(iter::from_fn(|| table.acquire_slot(circuit, 12, now)))
+        });
+        let counts = (circuits.each_ref())
+            .map(|slots| slots.iter().filter(|slot| !is_evicted(slot)).count());
+        assert_eq!(counts, [4; 3]);
+        drop(circuits);
+        assert!(table.by_circuit.lock().is_empty());
+    }
+
+    #[test]
+    fn first_flow_evicts_the_least_recently_used_of_as_many_circuits_as_flows() {
+        let (table, now) = (FlowTable::default(), Instant::now());
+        let acquire_slot = || table.acquire_slot(Holder::create_unique(), 3, now).unwrap();
+        let slots = [(); 3].map(|()| acquire_slot());
+        for index in [0, 2] {
+            slots[index].record_use(now + Duration::from_secs(1));
+        }
+        let _slot = acquire_slot();
+        assert_eq!(slots.each_ref().map(is_evicted), [false, true, false]);
+    }
+
+    #[test]
+    fn flows_in_use_yield_only_to_tcp_and_only_on_a_circuit_with_many() {
+        let (table, now) = (FlowTable::default(), Instant::now());
+        let _slots = [2, MAX_PROTECTED_FLOWS + 3].map(|count| {
+            let circuit = Holder::create_unique();
+            Vec::from_iter((0..count).map(|_| table.acquire_slot(circuit, usize::MAX, now)))
+        });
+        let count_evictions = |is_for_flow, now| {
+            (0..100)
+                .filter(|_| table.evict_flow(is_for_flow, now))
+                .count()
+        };
+        assert_eq!(count_evictions(true, now), 0);
+        assert_eq!(count_evictions(false, now), 3);
+        assert_eq!(
+            count_evictions(true, now + IDLE_DURATION),
+            2 + MAX_PROTECTED_FLOWS
+        );
+    }
+}
