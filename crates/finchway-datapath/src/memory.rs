@@ -76,6 +76,9 @@ pub trait Reservation: Send + Sync {
         true
     }
 
+    /// Called on a stream's permit with the next `bytes` that its destination has been sent.
+    fn inspect_upload(&mut self, _bytes: &[u8]) {}
+
     /// Called on a stream's permit when the stream resets a connection that its destination still has.
     fn record_reset(&mut self) {}
 

@@ -58,7 +58,7 @@ pub enum Service {
 }
 
 impl Service {
-    const ALL: [Self; 2] = [Self::Link, Self::Directory];
+    pub const ALL: [Self; 2] = [Self::Link, Self::Directory];
 
     pub fn from_protocol_name(name: &[u8]) -> Option<Self> {
         Self::ALL
@@ -67,7 +67,7 @@ impl Service {
     }
 
     /// The suffix is the version of the service's wire format.
-    fn as_protocol_name(self) -> &'static [u8] {
+    pub fn as_protocol_name(self) -> &'static [u8] {
         match self {
             Self::Link => b"finchway-link/4",
             Self::Directory => b"finchway-directory/2",

@@ -7,6 +7,7 @@ mod gateway;
 mod known_relays;
 mod line_file;
 mod line_test;
+mod link_detector;
 mod link_table;
 mod links;
 mod metrics;
@@ -19,7 +20,11 @@ mod store;
 mod stream_destinations;
 mod uplink;
 
-use std::{io, os::fd::RawFd, sync::Arc};
+use std::{
+    io,
+    os::fd::RawFd,
+    sync::{Arc, OnceLock},
+};
 
 use finchway_directory::{LineRates, Publisher, PublisherStatus, Roles, Timing};
 use finchway_protocol::reason::RefusalReason;
@@ -170,11 +175,12 @@ impl Relay {
         tasks.spawn_control(retest_full_uplink(state.clone()));
         tasks.spawn_control(state.exit_host.clone().purge_resolver_cache());
         state.server.restore_streams(inherited.streams, |stream| {
-            let registration = state.stream_destinations.create_registration();
-            if let Ok(address) = stream.socket.peer_addr() {
-                // No destination is blocked yet.
-                let _ = (registration.clone()).set_destination(address, stream.aborter);
-            }
+            // A link whose ClientHello has passed before the upgrade counts as any other stream.
+            let address = Arc::new(
+                (stream.socket.peer_addr().ok()).map_or_else(OnceLock::new, OnceLock::from),
+            );
+            let registration =
+                (state.stream_destinations).create_registration(address, stream.aborter);
             Box::new(registration)
         });
         start_accepting(

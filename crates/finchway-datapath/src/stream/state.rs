@@ -297,7 +297,16 @@ impl StreamState {
         };
         let mut byte_count = 0;
         if can_deliver_data {
-            byte_count = connection.write_data(self.receiver.peek_data(), limit);
+            let (front, back) = self.receiver.peek_data();
+            byte_count = connection.write_data((front, back), limit);
+            if let Side::Far(FarEnd {
+                permit: Some(permit),
+                ..
+            }) = &mut self.side
+            {
+                permit.inspect_upload(&front[..byte_count.min(front.len())]);
+                permit.inspect_upload(&back[..byte_count.saturating_sub(front.len())]);
+            }
         }
         self.receiver.record_delivered(byte_count);
         if !connection.has_failed() && self.receiver.take_end() {

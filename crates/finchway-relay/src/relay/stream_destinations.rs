@@ -1,7 +1,8 @@
-//! An exit's streams by destination.
+//! An exit's streams that carry a connection to a Finchway node, by destination.
 //!
 //! A relay or endpoint limits connections per source address, and cannot distinguish an exit's links
 //! from its streams. Only the exit can, so it closes the streams when the node refuses a link.
+//! Other streams are never closed: they belong to another service that shares the node's port.
 
 use std::{
     collections::{HashMap, hash_map::Entry},
@@ -17,9 +18,12 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use slab::Slab;
 
-/// Three quarters of a node's connections per address. With fewer streams, a refusal has another
-/// cause, and they may belong to another service that shares the port.
+use super::link_detector::LinkDetector;
+
+/// Three quarters of a node's connections per address. With fewer streams, a refusal has another cause.
 const MIN_EVICTED_STREAM_COUNT: usize = 96;
+/// The same if the node says that this address has its share, which is smaller at a small node.
+const MIN_SHARE_STREAM_COUNT: usize = 8;
 /// A client would otherwise reopen its streams before the exit's next attempt.
 const BLOCK_DURATION: Duration = Duration::from_mins(10);
 const MAX_BLOCKED_ADDRESSES: NonZero<usize> = NonZero::new(4096).unwrap();
@@ -32,13 +36,13 @@ struct Table {
     eviction_times: LruCache<SocketAddr, Instant>,
 }
 
-/// The stream stays in the table until every clone is dropped.
-#[derive(Clone)]
-pub struct Registration(Arc<TableEntry>);
-
-struct TableEntry {
+/// Keeps a stream in the table from its ClientHello until this is dropped.
+pub struct Registration {
     destinations: StreamDestinations,
-    key: OnceLock<(SocketAddr, usize)>,
+    address: Arc<OnceLock<SocketAddr>>,
+    detector: LinkDetector,
+    aborter: Option<StreamAborter>,
+    key: Option<(SocketAddr, usize)>,
 }
 
 impl Default for StreamDestinations {
@@ -51,11 +55,19 @@ impl Default for StreamDestinations {
 }
 
 impl StreamDestinations {
-    pub fn create_registration(&self) -> Registration {
-        Registration(Arc::new(TableEntry {
+    /// `address` is set once the stream has connected.
+    pub fn create_registration(
+        &self,
+        address: Arc<OnceLock<SocketAddr>>,
+        aborter: StreamAborter,
+    ) -> Registration {
+        Registration {
             destinations: self.clone(),
-            key: OnceLock::new(),
-        }))
+            address,
+            detector: LinkDetector::default(),
+            aborter: Some(aborter),
+            key: None,
+        }
     }
 
     /// Resets the streams to `address` if they may have caused `failure`, which is then momentary.
@@ -64,11 +76,14 @@ impl StreamDestinations {
         address: SocketAddr,
         failure: ExtendFailure,
     ) -> ExtendFailure {
+        let min_count = match failure {
+            ExtendFailure::Refused(RefusalReason::PeerShare) => MIN_SHARE_STREAM_COUNT,
+            ExtendFailure::Refused(RefusalReason::ConnectionRate) => MIN_EVICTED_STREAM_COUNT,
+            _ => return failure,
+        };
         let mut table = self.0.lock();
-        if let ExtendFailure::Refused(RefusalReason::PeerShare | RefusalReason::ConnectionRate) =
-            failure
-            && let Some(streams) = table.streams.get(&address)
-            && streams.len() >= MIN_EVICTED_STREAM_COUNT
+        if let Some(streams) = table.streams.get(&address)
+            && streams.len() >= min_count
         {
             streams
                 .iter()
@@ -87,33 +102,30 @@ impl StreamDestinations {
     }
 }
 
-impl Registration {
-    /// Fails if streams to `address` were evicted within `BLOCK_DURATION`.
-    pub fn set_destination(
-        self,
-        address: SocketAddr,
-        aborter: StreamAborter,
-    ) -> Result<(), ResetReason> {
-        let mut table = self.0.destinations.0.lock();
-        if (table.eviction_times.peek(&address)).is_some_and(|time| time.elapsed() < BLOCK_DURATION)
+impl Reservation for Registration {
+    /// Resets a connection to a node whose streams were evicted within `BLOCK_DURATION`.
+    fn inspect_upload(&mut self, bytes: &[u8]) {
+        if self.detector.scan_bytes(bytes)
+            && let Some(&address) = self.address.get()
+            && let Some(aborter) = self.aborter.take()
         {
-            return Err(ResetReason::NotPermitted);
-        }
-        (self.0.key).get_or_init(|| {
-            (
+            let mut table = self.destinations.0.lock();
+            if (table.eviction_times.peek(&address))
+                .is_some_and(|time| time.elapsed() < BLOCK_DURATION)
+            {
+                return aborter.abort_stream(ResetReason::ConnectionReset);
+            }
+            self.key = Some((
                 address,
                 table.streams.entry(address).or_default().insert(aborter),
-            )
-        });
-        Ok(())
+            ));
+        }
     }
 }
 
-impl Reservation for Registration {}
-
-impl Drop for TableEntry {
+impl Drop for Registration {
     fn drop(&mut self) {
-        if let Some(&(address, index)) = self.key.get()
+        if let Some((address, index)) = self.key
             && let Entry::Occupied(mut streams) = self.destinations.0.lock().streams.entry(address)
         {
             streams.get_mut().remove(index);

@@ -74,6 +74,10 @@ impl Reservation for StreamPermit {
         self.registration.get_client()
     }
 
+    fn inspect_upload(&mut self, bytes: &[u8]) {
+        self.registration.inspect_upload(bytes);
+    }
+
     fn record_reset(&mut self) {
         if let Some((local, peer)) = self.addresses {
             let descriptor = self.descriptor.take();

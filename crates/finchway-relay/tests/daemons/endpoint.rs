@@ -523,7 +523,21 @@ async fn streams_that_act_as_links_do_not_block_their_exits_link() {
         }
     })
     .await;
-    assert_eq!(open_stream().await.err(), Some(ResetReason::NotPermitted));
+    // The exit resets a new link too, as soon as it recognizes that.
+    let TestStream {
+        mut handle,
+        application,
+    } = open_stream().await.unwrap();
+    let identity = record.identity;
+    let _link = tokio::spawn(async move {
+        (Connector::new(None).connect_over(application, identity, Service::Link)).await
+    });
+    run_with_timeout(async {
+        while handle.receive_event().await != StreamEvent::Closed(Err(ResetReason::ConnectionReset))
+        {
+        }
+    })
+    .await;
     other_stream.check_echo(5000).await;
 }
 

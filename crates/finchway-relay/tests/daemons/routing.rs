@@ -21,7 +21,7 @@ use finchway_transport::{
 };
 use serde::Serialize;
 use tokio::{
-    io::copy_bidirectional,
+    io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional},
     net::{TcpListener, TcpStream},
     sync::Notify,
     task::JoinSet,
@@ -386,21 +386,36 @@ async fn extend_to_closed_and_silent_address(is_link_over_ipv4: bool) -> ExtendF
 
 #[tokio::test]
 async fn a_refused_link_resets_no_streams_of_a_service_that_shares_its_port() {
+    for reason in [RefusalReason::ConnectionRate, RefusalReason::PeerShare] {
+        check_streams_beside_refused_link(reason).await;
+    }
+}
+
+async fn check_streams_beside_refused_link(reason: RefusalReason) {
+    // A ClientHello's record, as far as its ALPN name.
+    const HANDSHAKE_RECORD: &[u8] = b"\x16\x03\x01\x00\x07\x01\x00\x00\x03\x02h2";
+
     let network = Network::start().await;
     let listener = TcpListener::bind(LOOPBACK).await.unwrap();
     let address = listener.local_addr().unwrap();
     let (stream_circuit, mut streams) = (network.build_circuit(3).await, Vec::new());
     let open_stream = || network.client.open_stream(&stream_circuit, address);
-    for _ in 0..10 {
+    for _ in 0..100 {
         streams.push(open_stream().await.unwrap());
         let (mut reader, mut writer) = listener.accept().await.unwrap().0.into_split();
         tokio::spawn(async move { tokio::io::copy(&mut reader, &mut writer).await });
+        let application = &mut streams.last_mut().unwrap().application;
+        application.write_all(HANDSHAKE_RECORD).await.unwrap();
+        application
+            .read_exact(&mut [0; HANDSHAKE_RECORD.len()])
+            .await
+            .unwrap();
     }
     tokio::spawn(async move {
         loop {
             let (socket, _) = listener.accept().await.unwrap();
             socket.readable().await.unwrap();
-            refuse_connection(socket, RefusalReason::ConnectionRate);
+            refuse_connection(socket, reason);
         }
     });
     let record = RelayRecord {
@@ -409,10 +424,7 @@ async fn a_refused_link_resets_no_streams_of_a_service_that_shares_its_port() {
         ..RelayRecord::clone(&network.relays[0].get_record())
     };
     let result = extend_circuit(&mut network.build_circuit(3).await, &record).await;
-    assert_eq!(
-        get_failure(result),
-        ExtendFailure::Refused(RefusalReason::ConnectionRate)
-    );
+    assert_eq!(get_failure(result), ExtendFailure::Refused(reason));
     for stream in &mut streams {
         stream.check_echo(100).await;
     }
