@@ -225,7 +225,8 @@ impl Onion {
                     .and_then(|nonce| layer.opening.open_bytes(nonce, &mut bytes))
                     .is_err()
             {
-                break;
+                let reason = TeardownReason::ProtocolViolation;
+                return Report { position, reason };
             }
             position = Some(index);
             bytes.truncate(bytes.len() - TAG_SIZE);
@@ -233,9 +234,10 @@ impl Onion {
                 return Report { position, reason };
             }
         }
+        // The report has overtaken the handshake of the hop that sealed it.
         Report {
             position,
-            reason: TeardownReason::ProtocolViolation,
+            reason: TeardownReason::Neighbor,
         }
     }
 

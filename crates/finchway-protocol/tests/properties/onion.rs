@@ -239,6 +239,18 @@ proptest! {
     }
 }
 
+/// A teardown overtakes the cell with the handshake's reply.
+#[test]
+fn a_report_of_a_hop_that_the_client_has_not_added_is_no_violation() {
+    let report = Circuit::new(3).send_report(ReportKind::Teardown, TeardownReason::Finished, 2, 0);
+    let expected = Report {
+        position: Some(1),
+        reason: TeardownReason::Neighbor,
+    };
+    let client = &mut Circuit::new(2).0[0];
+    assert_eq!(client.open_report(ReportKind::Teardown, report), expected);
+}
+
 #[test]
 fn sealing_into_another_buffer_equals_sealing_in_place() {
     let [first, second] = [(); 2].map(|()| Circuit::new(MAX_HOP_COUNT));

@@ -304,12 +304,12 @@ pub(crate) struct CircuitNotifier {
 }
 
 impl CircuitNotifier {
-    /// Discards the event if the handle is gone. Returns false if too many are unanswered.
-    pub fn send_event(&self, event: CircuitEvent) -> bool {
-        !matches!(
-            self.events.try_send(Box::new(event)),
-            Err(mpsc::error::TrySendError::Full(_))
-        )
+    /// Discards the event if the handle is gone. Returns it if too many are unanswered.
+    pub fn send_event(&self, event: CircuitEvent) -> Option<CircuitEvent> {
+        match self.events.try_send(Box::new(event)) {
+            Err(mpsc::error::TrySendError::Full(event)) => Some(*event),
+            _ => None,
+        }
     }
 
     pub fn report_draining(&self, position: u8, reason: TeardownReason) {

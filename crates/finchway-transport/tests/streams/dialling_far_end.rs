@@ -15,10 +15,12 @@ use finchway_transport::{
     tcp_socket::connect_destination,
 };
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
 
 use crate::{
     exchange_payload, generate_payload,
     network::{Relay, connect_sockets},
+    wait_until,
 };
 
 /// Both nodes build a circuit to one relay, which joins the two. A further layer runs from end to end.
@@ -154,4 +156,41 @@ async fn a_client_takes_four_lists_of_gateways_and_closes_the_circuit_at_the_fif
             (count == 5).then_some(TeardownReason::ProtocolViolation)
         );
     }
+}
+
+/// Requests that the client has cancelled stay in the queue of a control plane that does not run.
+#[tokio::test]
+async fn a_full_queue_of_requests_rejects_streams_and_keeps_the_circuit() {
+    const BATCH_SIZE: usize = 200;
+
+    let nodes = Nodes::start().await;
+    let (circuit, far_circuit) = nodes.join_circuits(TokenScope::generate()).await;
+    let request_streams = || {
+        let request_stream = |_| {
+            let (mut stream, application) = nodes
+                .client
+                .create_local_stream(Target::new("server", 1))
+                .unwrap();
+            stream.attach_to(&circuit);
+            (stream, application)
+        };
+        Vec::from_iter((0..BATCH_SIZE).map(request_stream))
+    };
+    for _ in 0..2 {
+        let streams = request_streams();
+        wait_until(|| nodes.far_end.get_load().stream_count == BATCH_SIZE).await;
+        drop(streams);
+        wait_until(|| nodes.far_end.get_load().stream_count == 0).await;
+    }
+    let mut events = JoinSet::new();
+    for (mut stream, application) in request_streams() {
+        events.spawn(async move { (stream.receive_event().await, application) });
+    }
+    let (event, _) = events.join_next().await.unwrap().unwrap();
+    assert_eq!(
+        (circuit.get_teardown(), far_circuit.get_teardown()),
+        (None, None),
+        "{event:?}"
+    );
+    assert_eq!(event, StreamEvent::OpenFailed(ResetReason::Busy));
 }
