@@ -1,11 +1,24 @@
 //! The background tasks of one client.
 
-use tokio::task::JoinHandle;
+use tokio::{runtime::Handle, task::JoinHandle};
 use tokio_util::sync::CancellationToken;
 
 /// A clone refers to the same group.
-#[derive(Clone, Default)]
-pub struct TaskGroup(CancellationToken);
+#[derive(Clone)]
+pub struct TaskGroup {
+    cancellation: CancellationToken,
+    /// That of the client's start. A caller's runtime may block or end sooner.
+    runtime: Handle,
+}
+
+impl Default for TaskGroup {
+    fn default() -> Self {
+        Self {
+            cancellation: CancellationToken::new(),
+            runtime: Handle::current(),
+        }
+    }
+}
 
 impl TaskGroup {
     pub fn spawn_task(
@@ -13,11 +26,12 @@ impl TaskGroup {
         task: impl Future<Output = ()> + Send + 'static,
     ) -> JoinHandle<Option<()>> {
         // Each async wrapper would otherwise reserve space for another copy of `task`.
-        tokio::spawn(self.0.clone().run_until_cancelled_owned(Box::pin(task)))
+        let task = (self.cancellation.clone()).run_until_cancelled_owned(Box::pin(task));
+        self.runtime.spawn(task)
     }
 
     /// Cancels the current tasks and any that are spawned later.
     pub fn cancel_tasks(&self) {
-        self.0.cancel();
+        self.cancellation.cancel();
     }
 }

@@ -6,6 +6,7 @@
 
 mod flow_socket;
 mod server;
+mod user_runtime;
 
 use std::{
     fmt,

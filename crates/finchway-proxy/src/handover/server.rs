@@ -6,6 +6,7 @@ use finchway_client::{
     ClientCore, IsolationToken, SocketHandover, StreamError, StreamFailure, StreamOptions,
 };
 use finchway_transport::listener::{ACCEPT_RETRY_DELAY, BACKLOG, register_descriptor};
+use rustix::net::sockopt::socket_peercred;
 use socket2::{SockRef, Socket};
 use tokio::{
     io::{Interest, unix::AsyncFd},
@@ -17,7 +18,7 @@ use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use super::{
     FlowMessage, FlowSocket, Handover, HandoverAddress, HandoverConnection, HandoverKind,
-    create_socket,
+    create_socket, user_runtime::find_or_start_runtime,
 };
 use crate::{descriptors::acquire_descriptor, tasks::TaskGroup};
 
@@ -59,19 +60,24 @@ impl Drop for HandoverServer {
 }
 
 async fn accept_sessions(listener: AsyncFd<OwnedFd>, client: ClientCore, tasks: TaskGroup) {
+    // A connection that cannot be served yet. Closing it on this thread could block.
+    let mut accepted_socket = None;
     loop {
-        let accept = |listener: &OwnedFd| SockRef::from(listener).accept();
-        let result = listener.async_io(Interest::READABLE, accept).await;
-        let result = result.and_then(|(socket, _)| {
-            socket.set_nonblocking(true)?;
-            register_descriptor(socket).map(HandoverConnection)
-        });
-        match result {
-            Ok(connection) => {
-                let Ok(permit) = acquire_descriptor() else {
-                    continue;
-                };
-                let session = serve_session(connection, client.clone(), tasks.clone());
+        let accept = |listener: &OwnedFd| Ok(SockRef::from(listener).accept()?.0);
+        let result = async {
+            let socket = match accepted_socket.take() {
+                Some(socket) => socket,
+                None => listener.async_io(Interest::READABLE, accept).await?,
+            };
+            let credentials = socket_peercred(accepted_socket.insert(socket))?;
+            let runtime = find_or_start_runtime(credentials.uid.as_raw())?;
+            io::Result::Ok((runtime, acquire_descriptor().map_err(io::Error::other)?))
+        };
+        match result.await {
+            Ok((runtime, permit)) => {
+                let socket = accepted_socket.take().expect("it has been accepted");
+                let session = serve_session(socket, client.clone(), tasks.clone());
+                let _context = runtime.enter();
                 tasks.spawn_task(async move {
                     session.await;
                     drop(permit);
@@ -86,7 +92,11 @@ async fn accept_sessions(listener: AsyncFd<OwnedFd>, client: ClientCore, tasks: 
 }
 
 /// Returns after the last handover, once each stream has opened or failed. Open streams continue.
-async fn serve_session(connection: HandoverConnection, client: ClientCore, tasks: TaskGroup) {
+async fn serve_session(socket: Socket, client: ClientCore, tasks: TaskGroup) {
+    let result = (socket.set_nonblocking(true)).and_then(|()| register_descriptor(socket));
+    let Ok(connection) = result.map(HandoverConnection) else {
+        return;
+    };
     let (failures, mut queued_failures) = mpsc::channel(MAX_QUEUED_FAILURES);
     let session = Arc::new(Session {
         client,

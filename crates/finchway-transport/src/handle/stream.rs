@@ -14,7 +14,10 @@ use tokio::sync::mpsc;
 
 use super::Circuit;
 use crate::{
-    LocalStream, inbox::Inboxes, linux_socket::LinuxSocket, tcp_socket::wait_until_delivered,
+    LocalStream,
+    inbox::Inboxes,
+    linux_socket::{ApplicationSocket, LinuxSocket},
+    tcp_socket::wait_until_delivered,
 };
 
 /// The client's end of a stream. Dropping the handle before [`StreamEvent::Closed`] resets the
@@ -23,7 +26,7 @@ pub struct Stream {
     inboxes: Arc<Inboxes>,
     /// Finds the stream on whichever worker owns it. Never sent to a peer.
     locator: StreamToken,
-    socket: Option<Arc<LinuxSocket>>,
+    socket: Option<Arc<LinuxSocket<ApplicationSocket>>>,
     /// Each event carries the `attach_count` that it belongs to.
     events: mpsc::UnboundedReceiver<(u32, StreamEvent)>,
     attach_count: u32,
@@ -42,7 +45,7 @@ impl Stream {
         early_data: Vec<u8>,
         success_reply: Option<Vec<u8>>,
     ) -> Self {
-        let socket = Arc::new(LinuxSocket(socket));
+        let socket = Arc::new(LinuxSocket(ApplicationSocket::new(socket)));
         let request = NewStream {
             locator: StreamToken(*generate_secret()),
             io: TcpStreamIo::wrap_socket(socket.clone()),
@@ -66,7 +69,11 @@ impl Stream {
         (Self::start(inboxes, request, None), application)
     }
 
-    fn start(inboxes: &Arc<Inboxes>, request: NewStream, socket: Option<Arc<LinuxSocket>>) -> Self {
+    fn start(
+        inboxes: &Arc<Inboxes>,
+        request: NewStream,
+        socket: Option<Arc<LinuxSocket<ApplicationSocket>>>,
+    ) -> Self {
         let ((event_sender, events), locator) = (mpsc::unbounded_channel(), request.locator);
         let stream = Self {
             inboxes: inboxes.clone(),
@@ -169,7 +176,7 @@ impl Stream {
     pub fn take_unanswered_socket(&mut self) -> Option<tokio::net::TcpStream> {
         let socket = self.socket.take_if(|_| !self.has_opened)?;
         socket.set_option(SocketOption::ResetOnClose(false)).ok()?;
-        tokio::net::TcpStream::from_std(Arc::into_inner(socket)?.0).ok()
+        tokio::net::TcpStream::from_std(Arc::into_inner(socket)?.0.into_socket()).ok()
     }
 
     /// Closes the socket of a finished stream, once the application's TCP has acknowledged all data.

@@ -150,6 +150,8 @@ fn bind_listener(own_address: IpAddr) -> io::Result<TcpListener> {
     socket.set_ip_transparent_v4(true)?;
     // Accepted sockets inherit this, so that the exit of this process or the client resets them.
     socket.set_linger(Some(Duration::ZERO))?;
+    // Without this, Linux drops an urgent byte that precedes the handover.
+    socket.set_out_of_band_inline(true)?;
     socket.bind(&address.into())?;
     socket.listen(finchway_transport::listener::BACKLOG as i32)?;
     Ok(socket.into())

@@ -1,15 +1,21 @@
 //! The client's socket for `finchway run`, with descriptors that the test hands over itself.
 
 use std::{
-    io::Write,
+    io::{ErrorKind, Read, Write},
     net::{TcpListener, TcpStream},
-    os::fd::AsFd,
+    os::{
+        fd::{AsFd, AsRawFd},
+        unix::net::UnixDatagram,
+    },
     path::PathBuf,
+    time::Duration,
 };
 
 use finchway_client::NameAccess;
 use finchway_proxy::{Handover, HandoverAddress, HandoverConnection, HandoverKind};
-use rustix::process::geteuid;
+use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
+use rustix::process::{Signal, geteuid};
+use socket2::SockRef;
 
 use crate::support::*;
 
@@ -54,4 +60,85 @@ async fn acknowledged_data_arrives_although_the_abort_precedes_the_handover() {
         let connection = connections.recv_timeout(TIMEOUT).expect("a lost message");
         assert_eq!(read_until_end(connection).0, message);
     }
+}
+
+/// Makes the last close of `socket` block while its peer does not read.
+fn fill_lingering_socket(socket: &TcpStream) {
+    socket.set_nonblocking(true).unwrap();
+    while (&*socket).write(&PAYLOAD).is_ok() {}
+    (SockRef::from(socket).set_linger(Some(Duration::from_secs(3600)))).unwrap();
+}
+
+fn assert_serves_streams(testnet: &Testnet) {
+    assert_echoes(&testnet.open_stream(start_echo_server()), b"other user");
+    testnet.fetch_client_status();
+}
+
+#[tokio::test]
+async fn socket_that_its_sender_makes_blocking_stops_no_other_stream() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let (channel, (mut application, socket)) = (connect_channel(&testnet), connect_sockets());
+    hand_over(&channel, HandoverKind::Stream, server.port(), &socket).await;
+    let mut connection = connections.recv_timeout(TIMEOUT).unwrap();
+    socket.set_nonblocking(false).unwrap();
+    connection
+        .set_write_timeout(Some(Duration::from_secs(1)))
+        .unwrap();
+    while connection.write_all(&PAYLOAD).is_ok() {}
+    application.read_exact(&mut [0]).unwrap();
+    assert_serves_streams(&testnet);
+}
+
+#[tokio::test]
+async fn descriptor_whose_close_blocks_stops_no_other_stream() {
+    // The client rejects the Unix socket at once, or after its flow has failed to open.
+    for kind in [HandoverKind::Stream, HandoverKind::Datagrams] {
+        let testnet = Testnet::start_minimal();
+        let (channel, (_application, socket)) = (connect_channel(&testnet), connect_sockets());
+        let (flow, flow_end) = UnixDatagram::pair().unwrap();
+        flow.set_nonblocking(true).unwrap();
+        fill_lingering_socket(&socket);
+        // The pause gives the last reference to the client.
+        let pid = testnet.manifest.clients[0].pid;
+        send_signal(pid, Signal::STOP);
+        queue_descriptor(&flow, socket);
+        hand_over(&channel, kind, 0, flow_end).await;
+        send_signal(pid, Signal::CONT);
+        wait_until("the client is closing the descriptor", || {
+            flow.send(b"")
+                .is_err_and(|error| error.kind() != ErrorKind::WouldBlock)
+        });
+        assert_serves_streams(&testnet);
+    }
+}
+
+#[tokio::test]
+async fn stream_whose_close_blocks_stops_no_other_stream() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let (channel, (_application, socket)) = (connect_channel(&testnet), connect_sockets());
+    hand_over(&channel, HandoverKind::Stream, server.port(), &socket).await;
+    let connection = connections.recv_timeout(TIMEOUT).unwrap();
+    wait_until("the stream is open", || {
+        !testnet.list_used_circuits().is_empty()
+    });
+    fill_lingering_socket(&socket);
+    drop(socket);
+    reset_after_delivery(connection);
+    wait_until("the stream has ended", || {
+        testnet.list_used_circuits().is_empty()
+    });
+    assert_serves_streams(&testnet);
+}
+
+fn queue_descriptor(carrier: impl AsFd, descriptor: impl AsFd) {
+    let numbers = [descriptor.as_fd().as_raw_fd()];
+    let control = [ControlMessage::ScmRights(&numbers)];
+    sendmsg::<()>(
+        carrier.as_fd().as_raw_fd(),
+        &[],
+        &control,
+        MsgFlags::empty(),
+        None,
+    )
+    .unwrap();
 }
