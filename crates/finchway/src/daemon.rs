@@ -216,11 +216,15 @@ fn create_runtime(worker_threads: usize) -> io::Result<Runtime> {
         1 => runtime::Builder::new_current_thread(),
         _ => runtime::Builder::new_multi_thread(),
     };
-    builder
+    let runtime = builder
         .worker_threads(worker_threads)
         .thread_name("control")
+        .thread_keep_alive(Duration::MAX)
         .enable_all()
-        .build()
+        .build()?;
+    // With an empty pool, `spawn_blocking` panics if the process has reached its limit of threads.
+    runtime.spawn_blocking(|| ());
+    Ok(runtime)
 }
 
 /// Returns how long the exit may wait for the disk.
@@ -535,5 +539,37 @@ async fn run_on_thread<T: Send + 'static>(
 fn notify_service_manager(states: &[NotifyState]) {
     if let Err(cause) = sd_notify::notify(states) {
         warn!("cannot notify the service manager: {cause}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+
+    use super::*;
+
+    #[test]
+    fn blocking_work_runs_after_an_idle_time_although_no_thread_can_start() {
+        let runtimes = [1, 2].map(|worker_threads| create_runtime(worker_threads).unwrap());
+        // Tokio's default ends an idle thread after 10 s.
+        thread::sleep(Duration::from_secs(11));
+        let filter = SeccompFilter::new(
+            [libc::SYS_clone, libc::SYS_clone3]
+                .map(|call| (call, Vec::new()))
+                .into(),
+            SeccompAction::Allow,
+            SeccompAction::Errno(libc::EAGAIN as u32),
+            std::env::consts::ARCH.try_into().unwrap(),
+        );
+        let program = BpfProgram::try_from(filter.unwrap()).unwrap();
+        let run_work = move || {
+            seccompiler::apply_filter(&program).unwrap();
+            for runtime in runtimes {
+                for task in [(); 3].map(|()| runtime.spawn_blocking(|| ())) {
+                    runtime.block_on(task).unwrap();
+                }
+            }
+        };
+        thread::spawn(run_work).join().unwrap();
     }
 }
