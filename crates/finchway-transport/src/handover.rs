@@ -9,7 +9,7 @@ mod state_file;
 
 use std::{
     io,
-    net::{TcpListener, TcpStream},
+    net::{SocketAddr, TcpListener, TcpStream},
     os::fd::{AsRawFd, OwnedFd, RawFd},
     sync::{Arc, mpsc},
     thread,
@@ -28,6 +28,7 @@ pub use self::{
 use crate::{
     StreamAborter,
     inbox::{Inboxes, Request},
+    reset_check::list_pending_resets,
     worker::Worker,
 };
 
@@ -43,6 +44,8 @@ struct Header {
     listeners: Vec<RawFd>,
     monitor_connections: Vec<RawFd>,
     registry: SavedRegistry,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pending_resets: Vec<(SocketAddr, SocketAddr)>,
 }
 
 /// What the previous program of this process has left.
@@ -58,6 +61,8 @@ pub struct InheritedState {
 pub struct InheritedStreams {
     registry: Option<(SavedRegistry, Instant)>,
     streams: Vec<(SavedStream, TcpStream)>,
+    /// The local and remote addresses of reset connections, whose servers may not know that yet.
+    pub pending_resets: Vec<(SocketAddr, SocketAddr)>,
 }
 
 /// What the control plane needs for the permit of a restored stream.
@@ -84,6 +89,7 @@ impl InheritedState {
             streams: InheritedStreams {
                 registry: Some((header.registry, saved_at)),
                 streams,
+                pending_resets: header.pending_resets,
             },
         })
     }
@@ -137,6 +143,7 @@ impl PausedWorkers {
             listeners,
             monitor_connections,
             registry: Engine::save_registry(&engines, now),
+            pending_resets: list_pending_resets(),
         })?;
         for stream in Engine::save_streams(&engines, now) {
             descriptors.push(stream.get_descriptor());

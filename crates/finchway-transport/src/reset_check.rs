@@ -12,6 +12,8 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
+use slab::Slab;
 use socket2::{Domain, Socket, Type};
 use tokio::time::sleep;
 
@@ -24,9 +26,31 @@ const IP_LOCAL_PORT_RANGE: libc::c_int = 51;
 const BIND_DELAY: Duration = Duration::from_millis(100);
 const MAX_BIND_ATTEMPTS: usize = 10;
 
+/// The local and remote address of each unfinished confirmation. An upgrade restarts them.
+static PENDING_RESETS: Mutex<Slab<(SocketAddr, SocketAddr)>> = Mutex::new(Slab::new());
+
+pub(crate) fn list_pending_resets() -> Vec<(SocketAddr, SocketAddr)> {
+    PENDING_RESETS
+        .lock()
+        .iter()
+        .map(|(_, addresses)| *addresses)
+        .collect()
+}
+
 /// Returns once `peer` has no connection with `local`, or TCP has given up on reaching it. Fails if
 /// another socket has both addresses, or if, before Linux 6.3, another program has the port of `local`.
-pub async fn confirm_reset(local: SocketAddr, peer: SocketAddr) -> io::Result<()> {
+///
+/// The reset is pending from this call on, whether or not the future has been polled.
+pub fn confirm_reset(local: SocketAddr, peer: SocketAddr) -> impl Future<Output = io::Result<()>> {
+    let index = PENDING_RESETS.lock().insert((local, peer));
+    let registration = scopeguard::guard(index, |index| _ = PENDING_RESETS.lock().remove(index));
+    async move {
+        let _registration = registration;
+        send_challenge(local, peer).await
+    }
+}
+
+async fn send_challenge(local: SocketAddr, peer: SocketAddr) -> io::Result<()> {
     for _ in 0..MAX_BIND_ATTEMPTS {
         sleep(BIND_DELAY).await;
         let socket = Socket::new(Domain::for_address(peer), Type::STREAM.nonblocking(), None)?;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use finchway_transport::{
-    Permit,
+    Permit, Reservation,
     handover::{InheritedStreams, RestoredStream},
 };
 use parking_lot::Mutex;
@@ -77,9 +77,13 @@ impl Server {
     /// Call before the node accepts links. The streams count toward its limits, but none is refused.
     pub fn restore_streams(
         &self,
-        streams: InheritedStreams,
+        mut streams: InheritedStreams,
         mut create_registration: impl FnMut(RestoredStream) -> Permit,
     ) {
+        for addresses in streams.pending_resets.drain(..) {
+            let leases = self.admission.create_lasting_leases();
+            StreamPermit::new(leases, Box::new(()), Some(addresses)).record_reset();
+        }
         let stream_count = self.data_path.restore_streams(streams, |stream| {
             let socket = stream.socket;
             let addresses = socket.local_addr().ok().zip(socket.peer_addr().ok());

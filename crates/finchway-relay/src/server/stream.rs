@@ -81,8 +81,9 @@ impl Reservation for StreamPermit {
     fn record_reset(&mut self) {
         if let Some((local, peer)) = self.addresses {
             let descriptor = self.descriptor.take();
+            let confirmation = confirm_reset(local, peer);
             self.runtime.spawn(async move {
-                if let Err(error) = confirm_reset(local, peer).await {
+                if let Err(error) = confirmation.await {
                     tracing::debug!("cannot confirm a destination's reset: {error}");
                 }
                 drop(descriptor);

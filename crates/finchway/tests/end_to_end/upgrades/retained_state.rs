@@ -3,7 +3,11 @@
 use std::{
     collections::BTreeSet,
     io::{ErrorKind, Read, Write},
+    sync::mpsc,
+    time::Duration,
 };
+
+use socket2::SockRef;
 
 use super::upgrade_node;
 use crate::support::*;
@@ -78,4 +82,38 @@ fn monitor_connection_stays_open() {
         assert_echoes(&stream, b"still open");
         assert!(list_monitor_peers().is_superset(&expected_peers));
     }
+}
+
+#[test]
+fn reset_that_a_cut_has_dropped_is_still_confirmed() {
+    run_in_namespaces(|| {
+        // A connection between equal addresses is not confirmed, since no network can lose its packets.
+        run_script(
+            "ip address add 192.0.2.1/32 dev lo; ip address add 192.0.2.2/32 dev lo
+             ip route replace local 192.0.2.1 dev lo src 192.0.2.2 table local",
+        );
+        let (sender, connections) = mpsc::channel();
+        let address = start_tcp_server_on("192.0.2.1", move |stream| {
+            _ = sender.send(set_timeouts(stream))
+        });
+        let testnet = Testnet::start_with_endpoint(address);
+        let endpoint = &testnet.manifest.endpoints[0];
+        let stream = testnet.open_stream("service.finch:1");
+        let server_stream = connections.recv().unwrap();
+        drop_packets("ip daddr 192.0.2.1");
+        SockRef::from(&stream)
+            .set_linger(Some(Duration::ZERO))
+            .unwrap();
+        drop(stream);
+        wait_until("the endpoint confirms the reset", || {
+            !run_script("ss -Htn state syn-sent dst 192.0.2.1").is_empty()
+        });
+        upgrade_node(endpoint);
+        upgrade_node(endpoint);
+        run_script("nft delete table ip fault");
+        assert_eq!(
+            read_until_end(server_stream).1,
+            Err(ErrorKind::ConnectionReset)
+        );
+    });
 }
