@@ -428,6 +428,21 @@ fn complete_exchange_succeeds_although_the_exit_dies_before_it_is_read() {
     assert_eq!(case.client.streams[0].last_event, Some(expected));
 }
 
+/// Unanswered probes would reset the stream of an application whose host is suspended.
+#[test]
+fn client_stops_probing_its_application_once_a_blocked_upload_has_drained() {
+    let mut case = open_stream(EXIT, 100_000);
+    let (index, side) = get_application(&mut case).locate_peer();
+    let wire = case.network.wires[index].clone();
+    case.network.wires.last().unwrap().set_capacity(10_000);
+    get_server(&mut case).is_reading = false;
+    get_application(&mut case).write_limit = 100_000;
+    case.run_until(|_| wire.has_keepalive(side));
+    get_server(&mut case).is_reading = true;
+    run_for(&mut case, MINUTE);
+    assert!(!wire.has_keepalive(side));
+}
+
 #[test]
 fn server_gets_a_reset_after_a_complete_upload_only_if_the_application_has_aborted() {
     for (delay, expects_reset) in [(SECOND, true), (MINUTE, true), (MINUTE, false)] {

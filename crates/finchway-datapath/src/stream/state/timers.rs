@@ -138,8 +138,8 @@ impl StreamState {
             (Side::Far(_), Some(connection)) => {
                 connection.set_keepalive(!connection.is_read_closed())
             }
-            (Side::Client(_), Some(connection)) if self.sender.is_ended() || is_blocked => {
-                connection.set_keepalive(true)
+            (Side::Client(_), Some(connection)) => {
+                connection.set_keepalive(self.sender.is_ended() || is_blocked)
             }
             _ => {}
         }
