@@ -4,6 +4,9 @@
 //! to their minimum sizes as they drain. The *state* of open circuits, links and streams is not, so the
 //! elastic part yields to it. As the total rises, growth stops first, then admission refuses, and only
 //! then is anything closed that still makes progress.
+//!
+//! A stream's *minimum windows* cannot be taken back, and all idle streams can fill them at once. So
+//! they are reserved, together with all of the above, within a second and larger limit.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
@@ -31,7 +34,7 @@ const MAX_ADMISSION_PERCENT: usize = 80;
 const MAX_TCP_PRESSURE_PERCENT: usize = 25;
 
 /// What a stream holds at most for its peer without spare memory: it reads once more below one read.
-const MIN_RESEND_BUFFER_BYTES: usize = 2 * MIN_READ_BYTES;
+pub(crate) const MIN_RESEND_BUFFER_BYTES: usize = 2 * MIN_READ_BYTES;
 
 /// Base windows mostly stay unused, so they take only memory that no transfer needs. From these
 /// percentages of the elastic memory, open streams lose theirs, and new ones get none.
@@ -121,10 +124,12 @@ pub(crate) enum MemoryPressure {
 #[derive(Default)]
 pub(crate) struct MemoryBudget {
     limit: AtomicUsize,
+    total_limit: AtomicUsize,
     tcp_limit: AtomicUsize,
     has_tcp_pressure: AtomicBool,
     used: AtomicUsize,
     reserved: AtomicUsize,
+    minimum: AtomicUsize,
     socket: AtomicUsize,
     state: AtomicUsize,
     /// What a relay's descriptors of hidden services take. It counts as state.
@@ -136,6 +141,7 @@ impl MemoryBudget {
     pub fn new(limit: u64) -> Self {
         let budget = Self::default();
         budget.set_limit(limit);
+        budget.set_total_limit(u64::MAX);
         budget.set_tcp_limit(u64::MAX, false);
         budget
     }
@@ -155,9 +161,16 @@ impl MemoryBudget {
             .store(tcp_limit.try_into().unwrap_or(usize::MAX), Relaxed);
     }
 
+    pub fn set_total_limit(&self, total_limit: u64) {
+        self.total_limit
+            .store(total_limit.try_into().unwrap_or(usize::MAX), Relaxed);
+    }
+
     pub fn read_totals(&self) -> MemoryTotals {
         MemoryTotals {
             limit: self.limit.load(Relaxed),
+            total_limit: self.total_limit.load(Relaxed),
+            minimum: self.minimum.load(Relaxed),
             tcp_limit: self.tcp_limit.load(Relaxed),
             has_tcp_pressure: self.has_tcp_pressure.load(Relaxed),
             used: self.used.load(Relaxed),
@@ -173,6 +186,9 @@ impl MemoryBudget {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct MemoryTotals {
     pub limit: usize,
+    /// Covers `minimum` too.
+    total_limit: usize,
+    minimum: usize,
     /// The kernel's memory for TCP above which it restricts all sockets of the host.
     tcp_limit: usize,
     has_tcp_pressure: bool,
@@ -200,11 +216,15 @@ impl MemoryTotals {
     /// Returns the elastic memory at which the total reaches `percent` of the limit.
     ///
     /// Idle streams can all wake at once. Their minimum resend buffers must then fit, and may take the
-    /// memory above [`MAX_ADMISSION_PERCENT`] for that.
+    /// memory above [`MAX_ADMISSION_PERCENT`] for that. The percentages also apply to what all minimum
+    /// windows leave of `total_limit`.
     fn compute_elastic_limit(&self, percent: usize) -> usize {
         let wake_bytes = (self.stream_count * MIN_RESEND_BUFFER_BYTES)
             .saturating_sub(self.limit / 100 * (100 - MAX_ADMISSION_PERCENT));
-        (self.limit / 100 * percent).saturating_sub(self.state.max(wake_bytes))
+        let unreserved_bytes = self.total_limit.saturating_sub(self.state + self.minimum);
+        (self.limit / 100 * percent)
+            .saturating_sub(self.state.max(wake_bytes))
+            .min(unreserved_bytes / 100 * percent)
     }
 }
 
@@ -219,6 +239,8 @@ pub(crate) struct Charge {
     pub socket: usize,
     /// Counts as state.
     pub guaranteed: usize,
+    /// What a stream's minimum windows take once they are full.
+    pub minimum: usize,
     /// The part of `used` by which a channel's queue exceeds an initial window. A queue that waits
     /// for credit has none, so that a slow next hop does not stop the growth of other windows.
     pub standing: usize,
@@ -276,6 +298,7 @@ impl MemoryAccount {
         own.reserved = own.reserved - charge.reserved + new_charge.reserved;
         own.socket = own.socket - charge.socket + new_charge.socket;
         own.guaranteed = own.guaranteed - charge.guaranteed + new_charge.guaranteed;
+        own.minimum = own.minimum - charge.minimum + new_charge.minimum;
         own.standing = own.standing - charge.standing + new_charge.standing;
         totals.used = totals.used - charge.used + new_charge.used;
         totals.reserved = totals.reserved - charge.reserved + new_charge.reserved;
@@ -300,6 +323,7 @@ impl MemoryAccount {
             (&budget.used, own.used, &mut published.used),
             (&budget.reserved, own.reserved, &mut published.reserved),
             (&budget.socket, own.socket, &mut published.socket),
+            (&budget.minimum, own.minimum, &mut published.minimum),
             (
                 &budget.state,
                 state_bytes + own.guaranteed,

@@ -135,6 +135,11 @@ impl Shared {
         self.memory.set_tcp_limit(byte_count, is_under_pressure);
     }
 
+    /// Sets the memory for all that `max_queue_memory` covers, and for every stream's minimum windows.
+    pub fn set_total_memory_limit(&self, byte_count: u64) {
+        self.memory.set_total_limit(byte_count);
+    }
+
     /// Returns the bytes that are in the kernel's buffers of streams, or may go there.
     pub fn get_socket_memory(&self) -> u64 {
         self.memory.read_totals().socket as u64

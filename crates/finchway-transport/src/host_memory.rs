@@ -1,4 +1,4 @@
-//! The default of `max_queue_memory`, which must fit the RAM and the process's cgroup.
+//! The default of `max_queue_memory` and the memory for streams' minimum windows, which must fit the RAM and the process's cgroup.
 
 use std::path::PathBuf;
 
@@ -9,12 +9,37 @@ const LIMIT_FILE_NAMES: [&str; 3] = ["memory.max", "memory.high", "memory.limit_
 
 const MAX_DEFAULT_BYTES: u64 = 512 << 20;
 
-/// In eighths of the available memory. The rest covers the program, the allocator's overhead, and the
-/// kernel's buffers of links and of idle streams that wake together.
+/// In eighths of the available memory. An upgrade copies the buffers, and the rest covers the program, the
+/// allocator's overhead, the kernel's buffers of links, and [`MAX_ALLOWANCE_BYTES`].
 const DEFAULT_EIGHTHS: u64 = 3;
+
+/// Streams' minimum windows may exceed any `max_queue_memory` by this, or by an eighth of the available
+/// memory if that is less.
+const MAX_ALLOWANCE_BYTES: u64 = 32 << 20;
 
 pub(crate) fn compute_default_queue_memory() -> u64 {
     scale_to_default(read_available_bytes())
+}
+
+/// Returns the memory for all that `max_queue_memory` covers, and for every stream's minimum windows.
+pub(crate) fn compute_total_limit(max_queue_memory: u64) -> u64 {
+    scale_to_total_limit(max_queue_memory, read_ram_bytes(), read_cgroup_limit())
+}
+
+/// The minimum windows of 30,000 streams take seven times [`MAX_DEFAULT_BYTES`]. So they may have what the
+/// host has room for, unless a `max_queue_memory` below the default shows that other programs need that.
+///
+/// A third of them is in the process, and an upgrade copies that. The rest is in the kernel, where
+/// `tcp_mem` keeps it to a tenth of the RAM, but not within a cgroup's limit.
+fn scale_to_total_limit(max_queue_memory: u64, ram_bytes: u64, cgroup_limit: u64) -> u64 {
+    let available_bytes = ram_bytes.min(cgroup_limit);
+    let default_bytes = scale_to_default(available_bytes);
+    let surplus_bytes = cgroup_limit.saturating_sub(MAX_DEFAULT_BYTES / DEFAULT_EIGHTHS * 8);
+    let host_bytes = match max_queue_memory < default_bytes {
+        true => 0,
+        false => (default_bytes + surplus_bytes / 4 * 3).min(ram_bytes / 8 * 9),
+    };
+    (max_queue_memory.max(host_bytes)).saturating_add(MAX_ALLOWANCE_BYTES.min(available_bytes / 8))
 }
 
 /// Warns if the kernel would kill the process before it has reached `max_queue_memory`.
@@ -31,10 +56,16 @@ pub(crate) fn check_queue_memory(max_queue_memory: u64) {
 }
 
 fn read_available_bytes() -> u64 {
-    let cgroup_limit = read_lowest_limit(&list_cgroup_directories("memory"));
+    read_ram_bytes().min(read_cgroup_limit())
+}
+
+fn read_ram_bytes() -> u64 {
     let system = rustix::system::sysinfo();
-    let ram_bytes = system.totalram as u64 * u64::from(system.mem_unit);
-    ram_bytes.min(cgroup_limit.unwrap_or(u64::MAX))
+    system.totalram as u64 * u64::from(system.mem_unit)
+}
+
+fn read_cgroup_limit() -> u64 {
+    read_lowest_limit(&list_cgroup_directories("memory")).unwrap_or(u64::MAX)
 }
 
 fn scale_to_default(available_bytes: u64) -> u64 {
@@ -54,6 +85,23 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    #[test]
+    fn minimum_windows_exceed_a_limit_by_more_than_32_mib_only_on_a_host_with_room() {
+        for (limit_mib, ram_mib, cgroup_mib, expected_mib) in [
+            (32, 64_000, 1 << 40, 64),
+            (48, 64_000, 128, 64),
+            (96, 64_000, 256, 128),
+            (384, 64_000, 1024, 416),
+            (512, 64_000, 4096, 2592),
+            (512, 4096, 1 << 40, 4640),
+            (4096, 64_000, 5000, 4128),
+        ] {
+            let total_limit =
+                scale_to_total_limit(limit_mib << 20, ram_mib << 20, cgroup_mib << 20);
+            assert_eq!(total_limit >> 20, expected_mib, "limit_mib {limit_mib}");
+        }
+    }
 
     #[test]
     fn the_default_follows_the_available_memory_up_to_512_mib() {

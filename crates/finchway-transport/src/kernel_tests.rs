@@ -206,6 +206,27 @@ async fn an_overflow_keeps_the_limit_of_the_window_above_a_first_flight() {
     }
 }
 
+/// Its server would back off for as long as the stream's reader pauses, and for as long again.
+#[tokio::test]
+async fn a_segment_that_overflows_a_locked_buffer_is_accepted_without_a_read() {
+    let (socket, mut server) = connect_pair(InitialWindow::TwoFlights).await;
+    let mut buffer = ReceiveBuffer::default();
+    buffer.take_control(&socket).unwrap();
+    buffer.set_congestion(&socket, true).unwrap();
+    buffer.widen_window(&socket, 100_000).unwrap();
+    (0..30).for_each(|_| send_segment(&socket, &mut server));
+    // This has the effect of segments that take more memory than the advertised window assumes.
+    let size = SocketOption::ReceiveBufferSize(socket.count_unread_bytes() / 2 - 1000);
+    socket.set_option(size).unwrap();
+    buffer.take_control(&socket).unwrap();
+    server.write_all(&[0; 3 * 1448]).unwrap();
+    wait_until(|| socket.count_dropped_segments() > 0);
+    wait_until(|| {
+        buffer.count_arrivals(&socket);
+        buffer.get_unread_bytes() == 33 * 1448
+    });
+}
+
 /// A download can end at any byte of a window, and its last ACK can leave before the exit has seen that.
 #[tokio::test]
 async fn every_window_below_a_first_flight_is_restored_without_the_privilege() {

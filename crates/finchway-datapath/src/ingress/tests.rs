@@ -1,3 +1,4 @@
+mod congestion;
 mod downlink_model;
 mod links;
 mod requests;

@@ -148,6 +148,11 @@ impl Wire {
     }
 
     #[cfg(test)]
+    pub fn is_buffer_locked(&self, side: usize) -> bool {
+        self.0.lock()[side].is_buffer_locked
+    }
+
+    #[cfg(test)]
     pub fn has_sent_end(&self, side: usize) -> bool {
         self.0.lock()[side].has_sent_end
     }

@@ -27,7 +27,7 @@ use super::{CircuitAcceptor, Link, Stream};
 use crate::{
     LocalStream, Permit,
     handover::{InheritedStreams, PausedWorkers, RestoredStream},
-    host_memory::{check_queue_memory, compute_default_queue_memory},
+    host_memory::{check_queue_memory, compute_default_queue_memory, compute_total_limit},
     inbox::{Inboxes, Request},
     linux_socket::LinuxSocket,
     metrics::MetricsCollector,
@@ -96,6 +96,7 @@ impl DataPath {
             seed: *generate_secret(),
         };
         let (shared, engines) = Engine::create_all(&engine_settings, Instant::now());
+        shared.set_total_memory_limit(compute_total_limit(settings.max_queue_memory));
         let inboxes = Arc::new(Inboxes::new(shared, &polls, settings.extensions)?);
         let data_path = Self(Arc::new(Workers {
             inboxes: inboxes.clone(),
@@ -286,10 +287,9 @@ impl DataPath {
     pub fn reload_settings(&self, settings: &DataPathSettings) {
         self.get_uplink()
             .set_bandwidth_rate(settings.bandwidth_rate, Instant::now());
-        self.0
-            .inboxes
-            .shared
-            .set_memory_limit(settings.max_queue_memory);
+        let shared = &self.0.inboxes.shared;
+        shared.set_memory_limit(settings.max_queue_memory);
+        shared.set_total_memory_limit(compute_total_limit(settings.max_queue_memory));
     }
 
     /// Registers the metrics under names without the `finchway_` prefix, which `registry` adds.

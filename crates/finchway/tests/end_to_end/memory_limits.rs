@@ -1,14 +1,23 @@
 //! Daemons refuse the streams that they have no memory for, and keep those that they have admitted.
 
 use std::{
-    io::{self, Write},
+    fs,
+    io::{self, ErrorKind, Write},
     net::TcpStream,
+    thread,
+    time::Duration,
 };
+
+use socket2::SockRef;
 
 use crate::support::*;
 
 /// Opens streams until one is refused. Returns the others, and that response.
-fn open_until_refused(testnet: &Testnet, destination: &str) -> (Vec<TcpStream>, String) {
+fn open_until_refused(
+    testnet: &Testnet,
+    destination: &str,
+    max_count: usize,
+) -> (Vec<TcpStream>, String) {
     let mut streams = Vec::new();
     loop {
         let mut stream = testnet.connect_to_proxy();
@@ -18,12 +27,12 @@ fn open_until_refused(testnet: &Testnet, destination: &str) -> (Vec<TcpStream>, 
             return (streams, head + &io::read_to_string(stream).unwrap());
         }
         streams.push(stream);
-        assert!(streams.len() < 200, "no stream was refused");
+        assert!(streams.len() < max_count, "no stream was refused");
     }
 }
 
 fn check_refusal(testnet: &Testnet, name: &str, destination: &str, expected_cause: &str) {
-    let (streams, response) = open_until_refused(testnet, destination);
+    let (streams, response) = open_until_refused(testnet, destination, 200);
     assert_contains(&response, expected_cause);
     assert!(streams.len() >= 10, "{name} admitted {}", streams.len());
     (streams.iter()).for_each(|stream| assert_echoes(stream, &PAYLOAD[..20_000]));
@@ -55,5 +64,48 @@ fn a_client_refuses_streams_beyond_the_memory_of_its_cgroup() {
         run_script("mount -t tmpfs tmpfs /sys/fs/cgroup; echo 6000000 >/sys/fs/cgroup/memory.max");
         let _client = restart_under(&[], "client", testnet.get_node("client0"));
         check_refusal(&testnet, "client0", &server.to_string(), "max_queue_memory");
+    });
+}
+
+/// Returns the anonymous memory of the process `pid`, and that of the sockets that are connected to `port`.
+fn measure_memory(pid: u32, port: u16) -> usize {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let mut words = status
+        .split_whitespace()
+        .skip_while(|word| *word != "RssAnon:");
+    let resident_kib: usize = words.nth(1).unwrap().parse().unwrap();
+    let sockets = String::from_utf8(run_script(&format!("ss -Htnm dport = :{port}"))).unwrap();
+    let socket_sizes = (sockets.split(['(', ',']))
+        .filter_map(|field| field.strip_prefix(['r', 'w'])?.parse::<usize>().ok());
+    1024 * resident_kib + socket_sizes.sum::<usize>()
+}
+
+#[test]
+fn an_exit_stays_within_its_memory_if_all_its_idle_streams_wake_and_block() {
+    const MAX_BYTES: usize = (16 + 64) << 20;
+
+    run_in_namespaces(|| {
+        let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+        let exit = testnet.get_node("exit0");
+        reload_config(exit, "max_queue_memory = '16 MiB'", 0);
+        let (mut sockets, _) = open_until_refused(&testnet, &server.to_string(), 2000);
+        assert!(sockets.len() >= 200, "{} streams", sockets.len());
+        sockets.extend(connections.iter().take(sockets.len()));
+        for socket in &sockets {
+            socket.set_nonblocking(true).unwrap();
+            SockRef::from(socket).set_send_buffer_size(32_768).unwrap();
+        }
+        for _ in 0..40 {
+            for mut socket in &sockets {
+                let error = socket.write(&PAYLOAD[..65_536]).err();
+                assert!(error.is_none_or(|error| error.kind() == ErrorKind::WouldBlock));
+            }
+            thread::sleep(Duration::from_millis(100));
+            let byte_count = measure_memory(exit.pid, server.port());
+            assert!(
+                byte_count < MAX_BYTES,
+                "{byte_count} bytes exceed {MAX_BYTES}"
+            );
+        }
     });
 }

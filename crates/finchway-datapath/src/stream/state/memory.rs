@@ -5,7 +5,10 @@ use std::time::{Duration, Instant};
 use finchway_protocol::stream::{DOWNLOAD_WINDOW, MIN_WINDOW, WindowMemory};
 
 use super::{Side, StreamState};
-use crate::memory::{Charge, MemoryAccount};
+use crate::{
+    ingress::PACED_BUFFER_BYTES,
+    memory::{Charge, MIN_RESEND_BUFFER_BYTES, MemoryAccount},
+};
 
 /// Less does not show that the stream's reader is still reading.
 const MIN_PROGRESS_BYTES: usize = 32 * 1024;
@@ -13,6 +16,11 @@ const MIN_PROGRESS_BYTES: usize = 32 * 1024;
 /// The capacity that a full minimum window takes. It counts as part of the socket's buffers, where it
 /// usually is, so that no stream is evicted for credit that every stream has.
 const MIN_RECEIVE_BUFFER_BYTES: usize = MIN_WINDOW as usize / 8 * 9;
+
+/// What a stream without spare memory holds if neither end reads, apart from its socket's input: a resend
+/// buffer, a minimum window in the socket's send buffer, and the next one in the process.
+const MIN_BLOCKED_BYTES: usize =
+    MIN_RESEND_BUFFER_BYTES + MIN_WINDOW as usize + MIN_RECEIVE_BUFFER_BYTES;
 
 /// A smaller estimate of the send buffer is neither charged nor measured, which saves a system call for
 /// most messages of a session.
@@ -98,7 +106,12 @@ impl StreamState {
         let buffer_bytes = receiver.get_allocated_bytes();
         let min_buffer_bytes = buffer_bytes.min(MIN_RECEIVE_BUFFER_BYTES);
         let credit_bytes = window_bytes.saturating_sub(buffer_bytes.max(MIN_WINDOW as usize));
+        // Most streams that are still connecting will get a paced socket.
+        let input_bytes = (self.connection.as_ref()).map_or(PACED_BUFFER_BYTES, |connection| {
+            connection.input.get_first_memory()
+        });
         let charge = Charge {
+            minimum: MIN_BLOCKED_BYTES + input_bytes,
             used: self.sender.get_allocated_bytes() + buffer_bytes - min_buffer_bytes,
             socket: kernel_bytes + min_buffer_bytes + credit_bytes,
             // Most streams download, and a client has far fewer of them than an exit.

@@ -1,0 +1,86 @@
+//! Windows that open without a lease neither start nor sustain a queue on the downlink.
+
+use super::server_model::{ENDLESS, Exit, RATE};
+use crate::ingress::receive_buffer::FIRST_FLIGHT_BYTES;
+
+/// Returns an exit without the privilege whose servers have fallen silent behind a queue of 100 ms.
+fn create_congested_exit() -> Exit {
+    let mut exit = Exit::new();
+    exit.set_rate(RATE / 20.0, RATE / 20.0);
+    let keys = [(); 8].map(|()| exit.send_request(20, ENDLESS));
+    exit.run_for(5000);
+    (exit.downlink.shared_delay, exit.downlink.measured_delay) = (0.1, 0.1);
+    for key in keys {
+        exit.streams[key].answer_bytes = exit.streams[key].sent_bytes;
+    }
+    exit.run_for(5000);
+    exit
+}
+
+/// Returns the numbers of windows below a first flight, and of locked buffers.
+fn count_restrictions(exit: &Exit) -> (usize, usize) {
+    let streams = || exit.streams.iter().map(|(_, stream)| stream);
+    (
+        (streams().filter(|stream| stream.get_window_bytes() < FIRST_FLIGHT_BYTES)).count(),
+        (streams().filter(|stream| stream.wire.is_buffer_locked(0))).count(),
+    )
+}
+
+#[test]
+fn without_the_privilege_windows_stay_narrow_and_locked_until_congestion_has_ended() {
+    let mut exit = create_congested_exit();
+    let (narrow_count, locked_count) = count_restrictions(&exit);
+    assert!(
+        narrow_count > 0 && locked_count == 8,
+        "{narrow_count} {locked_count}"
+    );
+    (exit.downlink.shared_delay, exit.downlink.measured_delay) = (0.0, 0.0);
+    exit.run_for(3500);
+    assert_eq!(count_restrictions(&exit), (0, 0));
+}
+
+#[test]
+fn lasting_congestion_defers_a_restoration_only_for_a_bounded_time() {
+    let mut exit = create_congested_exit();
+    exit.run_for(27_000);
+    assert_eq!(count_restrictions(&exit).0, 0);
+}
+
+/// Opens a stream every `interval_ms` to a server that sends at once. Returns the longest queue.
+fn open_pushing_streams(exit: &mut Exit, count: usize, interval_ms: usize) -> f64 {
+    (0..count).fold(0.0, |max_queue, _| {
+        let key = exit.open_stream(2);
+        exit.streams[key].answer_bytes = ENDLESS;
+        exit.streams[key].fill_window(exit.now);
+        exit.run_for(interval_ms).max(max_queue)
+    })
+}
+
+#[test]
+fn servers_that_speak_first_get_no_larger_first_window_without_the_privilege() {
+    for has_privilege in [true, false] {
+        let max_queue = open_pushing_streams(&mut Exit::with_privilege(has_privilege), 200, 22);
+        assert!(
+            max_queue < 100.0,
+            "{max_queue} ms, has_privilege {has_privilege}"
+        );
+    }
+}
+
+#[test]
+fn inherited_transfers_continue_only_by_leases() {
+    for has_privilege in [true, false] {
+        let mut exit = Exit::with_privilege(has_privilege);
+        (0..150).for_each(|_| _ = exit.send_request(10, ENDLESS));
+        exit.run_for(5000);
+        exit.circuit_rate = 0;
+        exit.run_for(1000);
+        exit.upgrade_program();
+        exit.circuit_rate = ENDLESS;
+        let (utilization, max_queue) = exit.measure_second();
+        assert!(
+            utilization > 0.5 && max_queue < 100.0,
+            "{utilization}, {max_queue} ms, has_privilege {has_privilege}"
+        );
+    }
+}

@@ -1,0 +1,44 @@
+# An exit without the privilege stayed congested (K3), and an upgrade opened every window (K22)
+
+**Found by** an independent model's test of the operator's tools. Without any fault, 280 downloads from a server that sends at once opened within 15 s at an exit of 10 Mbit/s.
+Its downlink's FIFO filled and stayed full in 7 of 10 runs. After 250 s, 238 of 244 downloads still stalled. An exit with the privilege recovered within 10 s.
+
+## Cause
+
+A prototype found three causes by captures and ablation. All three open windows without a lease.
+
+1. **The trigger.** A server that speaks first gets 57 kB from the handshake's window. The opens took 8.5 of the 10 Mbit/s.
+2. **Loss looks like silence.** The exit restored the window of a server that waited for its retransmission timeout, which admitted another 57 kB.
+3. **An unlocked buffer grows with each out-of-order segment** (`tcp_rcvbuf_grow`). The ACKs of those segments opened about 60% of all window, and turns about 5%.
+
+An upgrade had the same effect. Inherited transfers started as idle, and an idle stream is read without a lease.
+
+## Fix
+
+- Until 3 s after a queue of 50 ms, an exit without the privilege locks its buffers and defers restorations, the latter for at most 30 s.
+- An inherited stream with unread bytes or a narrow window starts as receiving, and the first 3 s count as congested.
+- A first window is limited like an answer's while the downlink is loaded.
+- The exit remembers a server that has filled a first flight unasked. Connections to it wait until their first windows fit half of the downlink.
+
+## What failed
+
+The prototype's figures:
+
+| Variant | Result |
+|---|---|
+| The deferral without the lock | The case fails 7 of 7 |
+| The lock without the deferral | It fails 2 of 2 |
+| A permanent lock | Cuts 71 of 180 pushed replies |
+| Leased restorations | A FIFO of 96 ms after a dip of the line |
+| No retention, with two flights for every turn | The last gap is 52 s, and `exit-downlink` breaks P4 |
+| No retention, with one locked flight | Cuts 39 of 180 pushed replies |
+
+We expected the limit on first windows to remove the trigger. It does for a distant server. A near one has sent over a first flight before the worker sees the socket, and a trace showed 52 kB for each open,
+with 2 to 5 turns in 200 ms for all running downloads. Those stalled for up to 11 s. So only the connection itself can wait.
+
+We did not space all connections by the mean of recent first windows, because one user's server would then delay everybody's connections. The same holds for a table by port.
+The table by address and port reveals a little, which the threat model states.
+
+## Tests
+
+`ingress::tests::congestion` has one for the lock and the deferral, one for the deferral's bound, one for first windows and one for an upgrade.
