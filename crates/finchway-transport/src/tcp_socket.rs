@@ -9,6 +9,7 @@ use std::{
 };
 
 use finchway_datapath::{InitialWindow, SocketIo, SocketOption};
+use rustix::io::Errno;
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -132,6 +133,12 @@ async fn wait_for_handshake(stream: &TcpStream) -> io::Result<()> {
     {
         return Err(error);
     }
+    // Linux can select a closed local port as the source too, and TCP then connects the socket to itself.
+    if stream.peer_addr().ok() == Some(stream.local_addr()?) {
+        // A socket in TIME_WAIT would keep the server from binding its port.
+        SockRef::from(stream).set_linger(Some(Duration::ZERO))?;
+        return Err(Errno::CONNREFUSED.into());
+    }
     Ok(())
 }
 
@@ -182,6 +189,17 @@ mod tests {
             restore_host_congestion_control(&socket).unwrap();
             assert_eq!(read_congestion_control(&socket), expected_default);
         }
+    }
+
+    #[tokio::test]
+    async fn a_socket_that_connects_to_itself_is_refused() {
+        let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
+        let socket = create_raw_socket(any_port).unwrap();
+        socket.bind(&any_port.into()).unwrap();
+        let address = socket.local_addr().unwrap().as_socket().unwrap();
+        let stream = start_connect(socket, address, None).unwrap();
+        let error = wait_for_handshake(&stream).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
     }
 
     #[tokio::test]
