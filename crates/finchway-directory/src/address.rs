@@ -84,6 +84,21 @@ pub fn canonicalize_network(network: IpNet) -> IpNet {
     }
 }
 
+/// Parses an address or a CIDR network, either of which may be in square brackets. No port may follow.
+pub fn parse_network(text: &str) -> Option<IpNet> {
+    let text = match text.strip_prefix('[') {
+        Some(rest) => {
+            let (address, suffix) = rest.split_once(']')?;
+            (suffix.is_empty() || suffix.starts_with('/')).then(|| format!("{address}{suffix}"))?
+        }
+        None => text.to_owned(),
+    };
+    let network = text
+        .parse()
+        .or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
+    network.ok().map(canonicalize_network)
+}
+
 /// Returns each network of `addresses` that has a limit on its relays, with that limit.
 pub fn list_network_limits(addresses: &[IpAddr]) -> impl Iterator<Item = (IpNet, usize)> {
     addresses.iter().flat_map(|&address| {

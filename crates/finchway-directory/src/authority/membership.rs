@@ -6,7 +6,7 @@ use finchway_protocol::identity::Identity;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{RelayRecord, address::canonicalize_network};
+use crate::{RelayRecord, address::parse_network};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Membership {
@@ -69,15 +69,9 @@ impl TryFrom<String> for Pattern {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        let bare_text = text.trim().replace(['[', ']'], "");
-        let network = bare_text.parse().or_else(|_| {
-            bare_text
-                .parse()
-                .map(|address: IpAddr| IpNet::from(address.to_canonical()))
-        });
-        match (text.parse(), network) {
+        match (text.parse(), parse_network(text.trim())) {
             (Ok(identity), _) => Ok(Self::Identity(identity)),
-            (_, Ok(network)) => Ok(Self::Network(canonicalize_network(network))),
+            (_, Some(network)) => Ok(Self::Network(network)),
             _ => Err(format!(
                 "{text:?} is neither an identity of 64 hexadecimal digits, nor an IP address \
                  without a port, nor a network such as \"192.0.2.0/24\""
@@ -91,6 +85,28 @@ impl From<Pattern> for String {
         match pattern {
             Pattern::Identity(identity) => identity.to_string(),
             Pattern::Network(network) => network.to_string(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn address_may_have_brackets_but_no_port() {
+        for (text, expected) in [
+            ("2001:db8::2", Some("2001:db8::2/128")),
+            (" [2001:db8::2] ", Some("2001:db8::2/128")),
+            ("[2001:db8::]/48", Some("2001:db8::/48")),
+            ("[2001:db8::/48]", Some("2001:db8::/48")),
+            ("[::ffff:192.0.2.7]", Some("192.0.2.7/32")),
+            ("[2001:db8::2]:9001", None),
+            ("[2001:db8::2]9", None),
+            ("192.0.2.7:9001", None),
+        ] {
+            let pattern = Pattern::try_from(text.to_owned()).map(String::from);
+            assert_eq!(pattern.ok().as_deref(), expected, "{text}");
         }
     }
 }

@@ -1,11 +1,11 @@
 //! One rule of an exit policy, and its text form.
 
-use std::{fmt, net::IpAddr, ops::RangeInclusive, str::FromStr};
+use std::{fmt, ops::RangeInclusive, str::FromStr};
 
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::address::canonicalize_network;
+use crate::address;
 
 const ALL_PORTS: RangeInclusive<u16> = 1..=u16::MAX;
 
@@ -78,13 +78,7 @@ fn parse_network(text: &str) -> Result<IpNet, &'static str> {
     if text.contains(':') && !text.contains(['[', '/']) {
         return Err("an IPv6 address must be in square brackets");
     }
-    let text = text.replace(['[', ']'], "");
-    let network = text
-        .parse()
-        .or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
-    let network: IpNet =
-        network.map_err(|_| "the address must be *, an IP address or a CIDR network")?;
-    Ok(canonicalize_network(network))
+    address::parse_network(text).ok_or("the address must be *, an IP address or a CIDR network")
 }
 
 fn parse_ports(text: &str) -> Option<RangeInclusive<u16>> {

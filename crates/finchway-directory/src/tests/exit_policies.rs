@@ -139,6 +139,7 @@ fn invalid_rule_names_its_cause() {
         ("accept example.com:80", "IP address"),
         ("accept 10.0.0.0/33:80", "CIDR"),
         ("accept 2001:db8::1:80", "square brackets"),
+        ("reject [2001:db8::1]:80:80", "IP address"),
         ("accept *:0", "port"),
         ("accept *:90-80", "port"),
         ("accept *:65536", "port"),
