@@ -33,7 +33,7 @@ pub struct NetworkFile {
         deserialize_with = "deserialize_authorities",
         skip_serializing_if = "Vec::is_empty"
     )]
-    fallback_caches: Vec<AuthorityAddress>,
+    pub fallback_caches: Vec<AuthorityAddress>,
 }
 
 impl NetworkFile {
@@ -102,10 +102,6 @@ impl NetworkFile {
     }
 
     /// With edited addresses, the result is an edited signed file, which overrides its successor.
-    pub fn format_settings(settings: DirectorySettings) -> String {
-        Self::format_with_caches(settings, Vec::new())
-    }
-
     pub fn format_with_caches(
         settings: DirectorySettings,
         fallback_caches: Vec<AuthorityAddress>,
@@ -169,7 +165,7 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         let mut sign_and_edit = |key| {
             settings.successor.as_mut().unwrap().add_signature(key);
-            let text = NetworkFile::format_settings(settings.clone());
+            let text = NetworkFile::format_with_caches(settings.clone(), Vec::new());
             std::fs::write(&file, text.replace(":9002", ":9102")).unwrap();
             NetworkFile::load_settings(file.path(), true)
         };
@@ -181,7 +177,7 @@ mod tests {
         assert_eq!(edited.edited_serial, 1);
 
         settings.authorities = edited.authorities.clone();
-        std::fs::write(&file, NetworkFile::format_settings(settings)).unwrap();
+        std::fs::write(&file, NetworkFile::format_with_caches(settings, Vec::new())).unwrap();
         let shown = NetworkFile::load_settings(file.path(), true).unwrap();
         assert_eq!(shown, edited);
     }

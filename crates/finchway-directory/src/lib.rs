@@ -59,7 +59,9 @@ pub use crate::{
     roles::{Role, Roles},
     settings::{AuthorityAddress, DirectorySettings},
     standing::{GuardShortfall, WeightLimit},
-    store::{DirectoryStatus, load_current_settings, load_shared_authorities},
+    store::{
+        DirectoryStatus, has_edited_identities, load_current_settings, load_shared_authorities,
+    },
     subscriber::{DownloadSources, Subscriber},
     successor::{AuthoritySignature, Successor},
     time::Timing,

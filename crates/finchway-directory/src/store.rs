@@ -23,7 +23,9 @@ use tokio::sync::watch;
 
 pub use self::{
     download::{Download, MAX_UNCONFIRMED_RELAY_COUNT},
-    network::{is_former_authority, load_current_settings, load_shared_authorities},
+    network::{
+        has_edited_identities, is_former_authority, load_current_settings, load_shared_authorities,
+    },
     status::DirectoryStatus,
 };
 use self::{network::Network, persistence::ListFile, status::Metrics};

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use atomic_write_file::AtomicWriteFile;
 use finchway_config::NetworkFile;
 use finchway_directory::{
-    AuthorityAddress, DirectorySettings, RelaySummary, Role, Successor, is_private_address,
-    load_current_settings, load_shared_authorities,
+    AuthorityAddress, DirectorySettings, RelaySummary, Role, Successor, has_edited_identities,
+    is_private_address, load_current_settings, load_shared_authorities,
 };
 use finchway_storage::{load_identity_key, load_state, store_state};
 
@@ -63,6 +63,12 @@ pub fn sign_network_file(config_path: &Path, path: &Path) -> Result<String> {
         current.is_authority(&identity),
         "only a present authority can sign a successor, and {identity} is not one"
     );
+    // No other node would know the successor's predecessors.
+    ensure!(
+        !has_edited_identities(&current, &data_directory),
+        "the configuration in {config_path:?} names other authorities than at the last start; \
+         restore the present ones there, and edit them only in a copy of the network file"
+    );
     let allows_private_addresses = current.testing_network
         || (current.authorities.iter()).all(|server| is_private_address(server.address.ip()))
         || (shared_authorities.iter()).any(|server| is_private_address(server.address.ip()));
@@ -101,11 +107,12 @@ pub fn sign_network_file(config_path: &Path, path: &Path) -> Result<String> {
         0 => "A majority has signed. Make this file the network_file of a present authority, and reload it.".to_owned(),
         missing_count => format!("Signatures still needed: {missing_count}. Pass the file to another authority's operator."),
     };
-    let text = NetworkFile::format_settings(DirectorySettings {
+    let settings = DirectorySettings {
         authorities: draft.authorities,
         successor: Some(successor),
         ..current
-    });
+    };
+    let text = NetworkFile::format_with_caches(settings, draft.fallback_caches);
     AtomicWriteFile::open(path)
         .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.commit()))
         .with_context(|| format!("cannot write {path:?}"))?;

@@ -62,6 +62,13 @@ pub fn load_shared_authorities(
         .map_or(unedited, |successor| successor.authorities))
 }
 
+/// Returns whether `current_settings` are unsigned, and have other identities than at the node's last start.
+pub fn has_edited_identities(current_settings: &DirectorySettings, data_directory: &Path) -> bool {
+    current_settings.successor.is_none()
+        && Origin::load(data_directory)
+            .is_some_and(|origin| !origin.has_identities(&current_settings.get_identities()))
+}
+
 fn load_settings_and_origin(
     configured_settings: DirectorySettings,
     data_directory: &Path,

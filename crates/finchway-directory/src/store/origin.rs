@@ -85,6 +85,11 @@ impl Origin {
         origin
     }
 
+    pub fn has_identities(&self, identities: &[Identity]) -> bool {
+        BTreeSet::from_iter(self.authorities.iter().map(|server| &server.identity))
+            == BTreeSet::from_iter(identities)
+    }
+
     fn find_addresses(&self, identity: Identity) -> impl Iterator<Item = &AuthorityAddress> {
         (self.authorities.iter()).filter(move |server| server.identity == identity)
     }

@@ -245,3 +245,37 @@ fn reload_accepts_reordered_inline_authorities() {
     config["authorities"].as_array_mut().unwrap().reverse();
     reload_config(client, &config.to_string(), 0);
 }
+
+#[test]
+fn signed_file_keeps_its_fallback_caches() {
+    let files = SignerFiles::create();
+    let mut command = files.create_sign_command([(0, "192.0.2.1"), (1, "192.0.2.3")]);
+    let path = files.directory.path().join("next.toml");
+    let cache = format!(
+        "{{ address = '192.0.2.9:443', identity = '{}' }}",
+        "ab".repeat(32)
+    );
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("{text}\nfallback_caches = [{cache}]")).unwrap();
+    command.read_output();
+    assert_contains(&fs::read_to_string(&path).unwrap(), "192.0.2.9:443");
+}
+
+#[test]
+fn authority_that_was_added_to_the_live_network_file_is_not_signed() {
+    let testnet = Testnet::start_minimal();
+    let authority = testnet.get_node("authority0");
+    wait_until("the authority has recorded its first addresses", || {
+        (authority.config.with_file_name("data/network-origin.json")).exists()
+    });
+    let (path, relay) = (testnet.write_network_file(), testnet.get_node("guard0"));
+    let (address, identity) = (relay.address.unwrap(), relay.identity);
+    let entry = format!("[[authorities]]\naddress = '{address}'\nidentity = '{identity}'");
+    fs::write(&path, fs::read_to_string(&path).unwrap() + &entry).unwrap();
+    edit_config(
+        authority,
+        &format!("authorities = []\nnetwork_file = {path:?}"),
+    );
+    let mut command = create_node_command(authority, &["network", "sign"]);
+    assert_contains(&command.arg(&path).read_error(1), "only in a copy");
+}
