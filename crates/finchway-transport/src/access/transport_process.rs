@@ -4,16 +4,18 @@ use std::{
     io,
     net::SocketAddr,
     path::Path,
+    pin::pin,
     process::Stdio,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use rustix::process::{Pid, Signal, kill_process_group};
 use tokio::{
-    io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader, copy, sink},
+    io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, copy, sink},
     net::TcpStream,
     process::{Child, ChildStdin, Command},
-    sync::watch,
+    sync::{Notify, watch},
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -24,6 +26,9 @@ const START_TIMEOUT: Duration = Duration::from_secs(30);
 /// The delay doubles with each restart, and starts anew after a run that outlasts the maximum.
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(50);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(10);
+/// A program answers a SOCKS5 greeting without any bridge. It has this many seconds for that, each of
+/// which is timed by itself, so that a pause of the whole machine counts as one.
+const GREETING_TIMEOUT_SECONDS: u32 = 5;
 /// What a program may print before `CMETHODS DONE`.
 const MAX_START_OUTPUT_BYTES: u64 = 64 * 1024;
 
@@ -31,6 +36,7 @@ const MAX_START_OUTPUT_BYTES: u64 = 64 * 1024;
 pub struct TransportProcess {
     /// The program's SOCKS5 address, or why it has ended. `None` until either is known.
     state: watch::Receiver<Option<Result<SocketAddr, String>>>,
+    connection_attempt: Arc<Notify>,
     _task: JoinSet<()>,
 }
 
@@ -38,6 +44,7 @@ struct Supervisor {
     transport: String,
     command: Command,
     has_proxy: bool,
+    connection_attempt: Arc<Notify>,
     state: watch::Sender<Option<Result<SocketAddr, String>>>,
 }
 
@@ -77,7 +84,9 @@ impl TransportProcess {
             // This also keeps a terminal's SIGINT from it, while the client still sends its resets.
             .process_group(0);
         let (sender, state) = watch::channel(None);
+        let connection_attempt = Arc::new(Notify::new());
         let mut supervisor = Supervisor {
+            connection_attempt: connection_attempt.clone(),
             transport: transport.to_owned(),
             command,
             has_proxy: proxy.is_some(),
@@ -86,10 +95,15 @@ impl TransportProcess {
         let group = supervisor.spawn_program()?;
         let mut task = JoinSet::new();
         task.spawn(supervisor.restart_on_exit(group));
-        Ok(Self { state, _task: task })
+        Ok(Self {
+            state,
+            connection_attempt,
+            _task: task,
+        })
     }
 
     pub async fn connect_bridge(&self, bridge: &Bridge) -> io::Result<TcpStream> {
+        self.connection_attempt.notify_one();
         let mut state = self.state.clone();
         let state = (state.wait_for(Option::is_some).await).map(|state| state.clone());
         let address = state.ok().flatten().ok_or(io::ErrorKind::NotConnected)?;
@@ -152,20 +166,44 @@ impl Supervisor {
     async fn wait_for_failure(&self, mut group: ProcessGroup) -> String {
         let mut output = group.child.stdout.take().expect("the output is a pipe");
         let read = read_method_address(&mut output, &self.transport, self.has_proxy);
-        match timeout(START_TIMEOUT, read).await {
-            Ok(Ok(address)) => self.state.send_replace(Some(Ok(address))),
+        let address = match timeout(START_TIMEOUT, read).await {
+            Ok(Ok(address)) => address,
             Ok(Err(cause)) => return format!("its program {cause}"),
             Err(_) => return format!("its program has not started within {START_TIMEOUT:?}"),
         };
+        self.state.send_replace(Some(Ok(address)));
         // A full pipe would block the program.
         let discard_output = async {
             let _ = copy(&mut output, &mut sink()).await;
             std::future::pending().await
         };
-        match tokio::select! { status = group.child.wait() => status, never = discard_output => never }
-        {
-            Ok(status) => format!("its program has ended with {status}"),
-            Err(error) => format!("cannot wait for its program: {error}"),
+        tokio::select! {
+            result = group.child.wait() => match result {
+                Ok(status) => format!("its program has ended with {status}"),
+                Err(error) => format!("cannot wait for its program: {error}"),
+            },
+            () = self.wait_for_hang(address) => {
+                format!("its program has not answered within {GREETING_TIMEOUT_SECONDS} s")
+            }
+            never = discard_output => never,
+        }
+    }
+
+    /// Checks the program at each connection attempt, which follows the loss of a link.
+    async fn wait_for_hang(&self, address: SocketAddr) {
+        'attempts: loop {
+            self.connection_attempt.notified().await;
+            let mut greeting = pin!(async {
+                let mut socket = connect_directly(address).await?;
+                socket.write_all(&[5, 1, 0]).await?;
+                socket.read_u8().await
+            });
+            for _ in 0..GREETING_TIMEOUT_SECONDS {
+                if timeout(Duration::from_secs(1), &mut greeting).await.is_ok() {
+                    continue 'attempts;
+                }
+            }
+            return;
         }
     }
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use finchway_testnet::up::ManifestEntry;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::support::*;
@@ -188,6 +188,31 @@ fn stream_outlasts_a_bridge_and_the_transport_and_no_outage_causes_a_direct_conn
         !log.contains(&arguments[5..20]) && !log.contains("127.0.0.7"),
         "{log}"
     );
+}
+
+#[test]
+fn stream_outlasts_a_transport_that_hangs() {
+    let testnet = Testnet::start_minimal();
+    let guard = testnet.get_node("guard0");
+    let bridge = BridgeServer::start(guard);
+    let line = format!(
+        "obfs4 {} {} {}",
+        bridge.address, guard.identity, bridge.arguments
+    );
+    kill_node(&testnet.manifest.clients[0]);
+    let client = TracedClient::start(&testnet, &format!("bridges = '{line}'"));
+    let stream = testnet.open_stream(start_echo_server());
+    assert_echoes(&stream, &PAYLOAD[..1000]);
+    // Under `strace` the process has another state than the one that `send_signal` waits for.
+    let transport_pid = Pid::from_raw(client.find_transport_pid().unwrap() as i32);
+    kill_process(transport_pid.unwrap(), Signal::STOP).unwrap();
+    wait_until("the transport has been restarted", || {
+        client
+            .process
+            .read_log()
+            .contains("restarting the transport")
+    });
+    assert_echoes(&stream, &PAYLOAD[..1000]);
 }
 
 #[test]
