@@ -56,7 +56,7 @@ use crate::{
     tasks::TaskGroup,
 };
 
-/// The guards that the circuits of hidden services use while either works.
+/// The guards that the circuits of hidden services use while either works, unless the user has named others.
 const GUARD_COUNT: usize = 2;
 
 /// Only streams that agree in all three share a descriptor and circuits.
@@ -146,21 +146,25 @@ impl HiddenNode {
     /// Returns the current view, if hidden services can work in it.
     fn get_view(&self) -> Result<Arc<NetworkView>, StreamError> {
         let view = self.shared.subscriber.get_view();
-        if !view.is_usable() {
-            return Err(StreamError::NoDirectory);
+        // Their routes need no exit.
+        if view.supports_hidden_services() && view.iter_relays().any(|relay| relay.roles.guard) {
+            return Ok(view);
         }
-        let is_supported = view.supports_hidden_services();
-        is_supported
-            .then_some(view)
-            .ok_or(StreamError::ServicesUnsupported)
+        Err(match view.is_usable() {
+            true => StreamError::ServicesUnsupported,
+            false => StreamError::NoDirectory,
+        })
     }
 
     /// Returns the preferred guards, whether or not they are listed, and the others in their order.
     fn list_guards(&self) -> (Vec<GuardStatus>, Vec<GuardStatus>) {
         let mut guards = self.driver.inspect_pool(|pool| pool.list_guards());
-        let count = match self.settings.borrow().guards.len() {
-            0 => GUARD_COUNT,
-            count => count.min(GUARD_COUNT),
+        let count = match &self.settings.borrow().guards[..] {
+            [] => GUARD_COUNT,
+            configured => guards
+                .iter()
+                .take_while(|guard| configured.contains(&guard.identity))
+                .count(),
         };
         let reserves = guards.split_off(count.min(guards.len()));
         (guards, reserves)

@@ -40,10 +40,11 @@ impl HiddenNode {
         if self.has_banned_relay(route) {
             return false;
         }
-        // Without a view there is no other route either.
-        let Ok(view) = self.get_view() else {
+        // Without lists there is no other route either.
+        let view = self.shared.subscriber.get_view();
+        if view.get_relay_count() == 0 {
             return true;
-        };
+        }
         route.iter().all(|relay| view.get_relay(relay).is_some())
             && (view.get_relay(&route[1])).is_some_and(|relay| self.allows_vanguard(relay))
             && !self.is_guard_replaced(&route[0], &view)

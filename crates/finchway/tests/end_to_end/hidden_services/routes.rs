@@ -136,3 +136,53 @@ fn service_has_two_routes_although_its_listed_vanguards_and_gateways_have_differ
     });
     visitor.assert_echoes(&mut visitor.connect(key.get_name()).unwrap(), b"message");
 }
+
+#[test]
+fn service_uses_the_last_of_three_configured_guards() {
+    let testnet = Testnet::start(&["--relays=12"]);
+    let guards = ["guard0", "guard1", "guard2"].map(|name| testnet.get_node(name));
+    let host = Node::start_with(&testnet, "host", |settings| {
+        settings.paths.guards = guards.map(|guard| guard.identity).into();
+    });
+    let service = host.publish(&ServiceKey::generate(), start_echo_server(), None);
+    for status in &host.client.get_status().guards[..2] {
+        kill_node(
+            guards
+                .iter()
+                .find(|guard| guard.identity == status.identity)
+                .unwrap(),
+        );
+    }
+    let visitor = Node::start_with(&testnet, "visitor", |settings| {
+        settings.paths.guards = vec![testnet.get_node("guard3").identity];
+    });
+    visitor.assert_echoes(
+        &mut visitor.connect(service.get_name()).unwrap(),
+        b"message",
+    );
+}
+
+#[test]
+fn service_is_reachable_while_no_exit_is_listed() {
+    let (testnet, host, visitor) = start_network();
+    let exits = testnet
+        .list_nodes()
+        .filter(|node| node.name.starts_with("exit"));
+    let exits = Vec::from_iter(exits.map(|exit| exit.identity.to_string()));
+    reload_config(
+        &testnet.manifest.authorities[0],
+        &format!("bad_exits = {exits:?}"),
+        0,
+    );
+    wait_until("both clients know of no exit", || {
+        [&host, &visitor].iter().all(|node| {
+            let relays = node.client.get_directory().list_relays();
+            relays.iter().filter(|relay| relay.is_bad_exit).count() == exits.len()
+        })
+    });
+    let service = host.publish(&ServiceKey::generate(), start_echo_server(), None);
+    visitor.assert_echoes(
+        &mut visitor.connect(service.get_name()).unwrap(),
+        b"message",
+    );
+}
