@@ -313,6 +313,7 @@ fn start_subscriber(
     let sources = DownloadSources {
         connector,
         guards: pool.list_caches(),
+        reserves: Vec::from_iter(pool.list_guards().iter().map(|guard| guard.identity)),
         excluded_relays: settings.paths.excluded_relays.clone(),
         fallback_caches: settings.fallback_caches.clone(),
     };

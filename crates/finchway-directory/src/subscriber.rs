@@ -56,6 +56,8 @@ pub struct DownloadSources {
     pub connector: Connector,
     /// See [`Subscriber::prefer_caches`].
     pub guards: Vec<Identity>,
+    /// See [`Subscriber::set_reserve_caches`].
+    pub reserves: Vec<Identity>,
     /// See [`Subscriber::exclude_caches`].
     pub excluded_relays: Vec<Identity>,
     /// With `reachable_ports`, these are asked before any authority.
@@ -67,6 +69,7 @@ impl Default for DownloadSources {
         Self {
             connector: Connector::new(None),
             guards: Vec::new(),
+            reserves: Vec::new(),
             excluded_relays: Vec::new(),
             fallback_caches: Vec::new(),
         }
@@ -80,6 +83,7 @@ struct SubscriberState {
     /// Set if this node is a relay, which downloads from the authorities and not from caches.
     relay_identity: Option<Identity>,
     preferred_caches: Mutex<Vec<Identity>>,
+    reserve_caches: Mutex<Vec<Identity>>,
     cache_addresses: CacheAddresses,
     excluded_caches: Mutex<Vec<Identity>>,
     /// Set while the node hosts a hidden service: how long after its lists expire it asks no authority.
@@ -140,6 +144,7 @@ impl Subscriber {
             connector: sources.connector,
             fallback_caches: sources.fallback_caches,
             preferred_caches: Mutex::new(sources.guards),
+            reserve_caches: Mutex::new(sources.reserves),
             cache_addresses,
             excluded_caches: Mutex::new(sources.excluded_relays),
             hosting_delay_seconds: Mutex::default(),
@@ -213,6 +218,11 @@ impl Subscriber {
     /// no further relay learns the client's address.
     pub fn prefer_caches(&self, guards: Vec<Identity>) {
         *self.state.preferred_caches.lock() = guards;
+    }
+
+    /// While the lists have expired and no server answers, asks `reserves` in order, ever more slowly.
+    pub fn set_reserve_caches(&self, reserves: Vec<Identity>) {
+        *self.state.reserve_caches.lock() = reserves;
     }
 
     /// While `is_hosting`, asks no authority until a random time in the hour after the lists expire, or in

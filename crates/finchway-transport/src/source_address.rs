@@ -146,7 +146,7 @@ async fn forward_changes(
 }
 
 /// Connecting a UDP socket looks up the route, and sends no packet.
-fn find_source(destination: SocketAddr) -> Option<IpAddr> {
+pub fn find_source(destination: SocketAddr) -> Option<IpAddr> {
     let socket = Socket::new(Domain::for_address(destination), Type::DGRAM, None).ok()?;
     socket.connect(&destination.into()).ok()?;
     Some(socket.local_addr().ok()?.as_socket()?.ip())

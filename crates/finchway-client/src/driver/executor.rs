@@ -340,6 +340,8 @@ impl Executor {
             Effect::SaveGuards(sample) => {
                 if let Some(directory) = &self.data_directory {
                     save_guards(directory, &sample);
+                    let subscriber = &self.services.subscriber;
+                    subscriber.set_reserve_caches(sample.iter_identities().collect());
                 }
             }
             Effect::SetCaches(guards) => {
@@ -407,9 +409,9 @@ impl Executor {
             // Otherwise every node with a service would contact the authorities after the same time.
             let delay = RESERVE_GUARD_DELAY.mul_f64(1.0 + rand::random::<f64>());
             let _ = timeout(delay, is_hosting.wait_for(|is_hosting| !is_hosting)).await;
-            wait_for_network(outage, &services, &is_urgent).await;
+            let reserve = wait_for_network(outage, &services, &is_urgent).await;
             tracing::info!("the network is up and no guard in use works; adding a substitute");
-            sender.send_event(Event::NetworkReachable);
+            sender.send_event(Event::NetworkReachable(reserve));
         })
     }
 

@@ -37,8 +37,8 @@ pub enum LinkState {
 pub struct Outage {
     /// How long to wait before the test.
     pub delay: Duration,
-    /// The guard that would be added.
-    pub substitute: Relay,
+    /// The guards that could be added, in order. There is at least one.
+    pub reserves: Vec<Relay>,
 }
 
 pub struct Guards {
@@ -135,15 +135,25 @@ impl Guards {
             self.last_resort = Some(relays.draw_relay(Role::Guard, is_unused)?.identity);
         }
         let delay_seconds = 2 * (self.substitutes.len() as u64).pow(3);
-        Some(Outage {
+        let reserves = Vec::from_iter(
+            self.iter_members(relays)
+                .filter(|guard| is_unused(guard))
+                .cloned(),
+        );
+        (!reserves.is_empty()).then_some(Outage {
             delay: Duration::from_secs(delay_seconds).min(MAX_SUBSTITUTE_INTERVAL),
-            substitute: self.find_reserve(relays, is_unused)?.clone(),
+            reserves,
         })
     }
 
-    pub fn add_substitute(&mut self, relays: &Relays) {
-        if let Some(outage) = self.detect_outage(relays) {
-            self.substitutes.push(outage.substitute.identity);
+    pub fn add_substitute(&mut self, relays: &Relays, reserve: Identity) {
+        if let Some(outage) = self.detect_outage(relays)
+            && outage
+                .reserves
+                .iter()
+                .any(|relay| relay.identity == reserve)
+        {
+            self.substitutes.push(reserve);
         }
     }
 
@@ -199,10 +209,12 @@ impl Guards {
         relays: &'a Relays,
         is_suitable: impl Fn(&RelayRecord) -> bool,
     ) -> Option<&'a Relay> {
+        self.iter_members(relays).find(|guard| is_suitable(guard))
+    }
+
+    fn iter_members<'a>(&self, relays: &'a Relays) -> impl Iterator<Item = &'a Relay> {
         let members = self.sample.iter_identities().chain(self.last_resort);
-        members
-            .filter_map(|guard| relays.get_relay(&guard, Role::Guard))
-            .find(|guard| is_suitable(guard))
+        members.filter_map(|guard| relays.get_relay(&guard, Role::Guard))
     }
 
     /// Returns the configured guards, then the sampled ones in order of preference.

@@ -457,8 +457,8 @@ impl Policy {
         (active_guards, self.guards.detect_outage(&self.relays))
     }
 
-    pub fn add_substitute_guard(&mut self) {
-        self.guards.add_substitute(&self.relays);
+    pub fn add_substitute_guard(&mut self, reserve: Identity) {
+        self.guards.add_substitute(&self.relays, reserve);
     }
 
     pub fn list_caches(&self) -> Vec<Identity> {

@@ -98,8 +98,8 @@ impl Pool {
                 catch_up::restart_wait(state);
             }
             Event::Guard(guard, event) => self.links.handle_event(state, guard, event),
-            Event::NetworkReachable => {
-                state.policy.add_substitute_guard();
+            Event::NetworkReachable(reserve) => {
+                state.policy.add_substitute_guard(reserve);
                 self.links.update_guards(state);
             }
             Event::Circuit(id, event) => {

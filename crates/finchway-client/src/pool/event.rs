@@ -50,8 +50,8 @@ pub enum Event {
     /// The machine has been suspended since the previous event.
     Suspend,
     Guard(Identity, GuardEvent),
-    /// The result of [`Effect::SetOutage`].
-    NetworkReachable,
+    /// The result of [`Effect::SetOutage`], with the reserve to add.
+    NetworkReachable(Identity),
     Circuit(CircuitId, CircuitEvent),
     OpenStream(StreamId, IsolationKey, Destination),
     /// `attach_count` is the number of [`Effect::Attach`] that preceded the event.

@@ -32,6 +32,8 @@ const CACHE_TIME_LIMIT: Duration = Duration::from_secs(30);
 /// A client waits for caches that are busy or out of date for this many update intervals.
 const FALLBACK_INTERVAL_COUNT: u32 = 3;
 const MAX_FALLBACK_DELAY: Duration = Duration::from_mins(2);
+/// The time until a client with expired lists asks its first reserve. It doubles for each further one.
+const RESERVE_INTERVAL_SECONDS: u64 = 15;
 
 /// What a node carries from one round to the next.
 pub struct Rounds<'a> {
@@ -288,6 +290,31 @@ impl<'a> Rounds<'a> {
         }
     }
 
+    /// Without valid lists a client adds no substitute for its guards, so only a download can reach a reserve.
+    fn list_due_reserves(&self) -> Vec<ServerAddress> {
+        let failing_since = *self.state.failing_since.lock();
+        let Some(time) =
+            failing_since.filter(|_| self.state.store.get_view().get_relay_count() == 0)
+        else {
+            return Vec::new();
+        };
+        let count = (time.elapsed().as_secs() / RESERVE_INTERVAL_SECONDS + 1).ilog2();
+        let (view, guards) = (
+            self.state.create_stored_view(),
+            self.state.preferred_caches.lock().clone(),
+        );
+        let reserves = self.state.reserve_caches.lock().clone();
+        let relays = (reserves.iter().filter(|relay| !guards.contains(relay)))
+            .filter_map(|relay| view.get_relay(relay));
+        let servers =
+            relays.map(|relay| self.remove_excluded(relay.iter_server_addresses().collect()));
+        servers
+            .filter(|servers| !servers.is_empty())
+            .take(count as usize)
+            .flatten()
+            .collect()
+    }
+
     fn order_servers(&self) -> Vec<ServerAddress> {
         let (settings, access) = (self.state.store.get_settings(), self.state.get_access());
         if !access.bridges.is_empty() {
@@ -300,6 +327,7 @@ impl<'a> Rounds<'a> {
         }
         let substitutes = self.state.draw_substitute_caches(caches.is_empty());
         caches.extend(self.remove_excluded(substitutes));
+        caches.extend(self.list_due_reserves());
         let list_addresses = |identity| {
             let servers = settings.find_addresses(identity);
             servers.filter(|server| access.permits_address(server.address))

@@ -321,3 +321,21 @@ async fn failed_round_leaves_old_lists_outdated_and_a_guard_without_newer_ones_d
     client.request_catch_up();
     wait_until("the guard has answered", || !client.is_outdated()).await;
 }
+
+#[tokio::test]
+async fn client_with_expired_lists_and_no_other_server_asks_its_reserves_in_order() {
+    let (network, now) = (Network::new(1, 4), get_unix_time());
+    let hosts = &network.relay_hosts;
+    let _reserve = serve_fixed_lists(&hosts[2], network.sign_lists(0, now), now).await;
+    let last_reserve = TcpListener::bind(hosts[3].address).unwrap();
+    last_reserve.set_nonblocking(true).unwrap();
+    let client = start_client(&network, &network.sign_lists(0, now - 25 * HOUR_SECONDS));
+    client.set_reserve_caches(hosts.iter().map(|host| host.key.get_identity()).collect());
+    wait_until("the first round has ended", || client.is_current()).await;
+    assert_eq!(client.get_view().get_relay_count(), 0);
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(45)).await;
+    tokio::time::resume();
+    wait_for_relay_count(&client, 4).await;
+    last_reserve.accept().unwrap_err();
+}

@@ -27,6 +27,7 @@ mod private_endpoints;
 mod proxies;
 mod real_transfers;
 mod recipes;
+mod reserve_guards;
 mod restricted_networks;
 mod run;
 mod run_isolation;

@@ -82,7 +82,7 @@ pub struct Simulation {
     is_batching: bool,
     /// Whether each dialed guard is up, or `None` before the first result.
     pub links: BTreeMap<Identity, Option<bool>>,
-    outage_deadline: Option<Instant>,
+    outage_deadline: Option<(Instant, Identity)>,
 }
 
 #[derive(Default)]
@@ -271,12 +271,11 @@ impl Simulation {
                 .for_each(|guard| self.advance_link(guard));
             let now = self.now;
             if !self.is_offline
-                && self
+                && let Some((_, reserve)) = self
                     .outage_deadline
-                    .take_if(|deadline| *deadline < now)
-                    .is_some()
+                    .take_if(|(deadline, _)| *deadline < now)
             {
-                self.send_event(Event::NetworkReachable);
+                self.send_event(Event::NetworkReachable(reserve));
             }
         }
     }
@@ -327,7 +326,8 @@ impl Simulation {
                 }
                 Effect::CancelConnect(guard) => _ = self.links.remove(&guard),
                 Effect::SetOutage(outage) => {
-                    self.outage_deadline = outage.map(|outage| self.now + outage.delay)
+                    self.outage_deadline =
+                        outage.map(|outage| (self.now + outage.delay, outage.reserves[0].identity))
                 }
                 Effect::SaveGuards(sample) => self.saved_sample = sample,
                 Effect::SetCaches(_) | Effect::RefreshDirectory | Effect::CatchUpDirectory => {}
