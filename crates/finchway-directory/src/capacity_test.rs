@@ -55,6 +55,8 @@ const MAX_CONCLUSIVE_ASYMMETRY: u64 = 10;
 /// An authority counts no bytes while the window grows, and then counts for the second time.
 const WARM_UP_DURATION: Duration = Duration::from_secs(4);
 const COUNTED_DURATION: Duration = Duration::from_secs(6);
+/// A test with a longer interval between two replies has met a fault, and gives no result.
+const MAX_REPLY_INTERVAL: Duration = Duration::from_secs(2);
 /// A responder ends a test after this time, and a driver gives up.
 pub const MAX_TEST_DURATION: Duration = Duration::from_secs(14);
 
@@ -141,16 +143,17 @@ pub async fn measure_relay(
         let count = (claimed_rate / RATE_PER_CONNECTION).clamp(1, MAX_CONNECTION_COUNT as u64);
         let connection = Connection::open(connector, server).await?;
         let (mut driver, offer) = Driver::open(connection, connector, count as usize, None).await?;
-        let start_time = Instant::now() + WARM_UP_DURATION;
-        let counter = ByteCounter {
-            start_time,
-            end_time: start_time + COUNTED_DURATION,
-            byte_count: 0,
-        };
+        let counter = ByteCounter::new(Instant::now());
         let window = Window::new(offer.max_rate, offer.safe_rate);
         let run =
             driver.exchange_chunks(Direction::Echo, window, u64::MAX, counter.end_time, counter);
-        Ok(run.await?.0.byte_count / COUNTED_DURATION.as_secs())
+        let (counter, _) = run.await?;
+        match counter.longest_interval {
+            interval if interval > MAX_REPLY_INTERVAL => Err(io::Error::other(format!(
+                "the relay sent no reply for {interval:.1?}"
+            ))),
+            _ => Ok(counter.byte_count / COUNTED_DURATION.as_secs()),
+        }
     };
     limit_time(MAX_TEST_DURATION, test).await
 }
@@ -159,10 +162,26 @@ struct ByteCounter {
     start_time: Instant,
     end_time: Instant,
     byte_count: u64,
+    last_reply_time: Instant,
+    longest_interval: Duration,
+}
+
+impl ByteCounter {
+    fn new(now: Instant) -> Self {
+        Self {
+            start_time: now + WARM_UP_DURATION,
+            end_time: now + WARM_UP_DURATION + COUNTED_DURATION,
+            byte_count: 0,
+            last_reply_time: now,
+            longest_interval: Duration::ZERO,
+        }
+    }
 }
 
 impl driver::Observer for ByteCounter {
     fn record_reply(&mut self, reply: window::Reply) {
+        let previous_time = std::mem::replace(&mut self.last_reply_time, reply.received_at);
+        self.longest_interval = self.longest_interval.max(reply.received_at - previous_time);
         if reply.sent_at >= self.start_time && reply.received_at <= self.end_time {
             self.byte_count += reply.wire_bytes;
         }

@@ -417,7 +417,10 @@ impl RequestHandler for PublisherState {
         let authority = (peer.identity.filter(|_| self.server.is_authority(peer)))
             .ok_or_else(|| io::Error::other("only an authority may test this relay"))?;
         let max_rate = self.settings.borrow().advertised_bandwidth;
-        (self.test_sessions.lock()).grant_test(authority, max_rate.unwrap_or(u64::MAX))
+        let sessions = &mut *self.test_sessions.lock();
+        let mut grant = sessions.grant_test(authority, max_rate.unwrap_or(u64::MAX))?;
+        grant.meter.crosses_line = !is_own_address(SocketAddr::new(peer.address, 0));
+        Ok(grant)
     }
 
     async fn handle_request(&self, request: Request, peer: Peer) -> io::Result<Response> {

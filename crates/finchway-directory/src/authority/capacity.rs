@@ -1,6 +1,11 @@
 //! Tests the relays' claims, one relay at a time, and keeps the results.
 
-use std::{collections::BTreeMap, io::ErrorKind, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::ErrorKind,
+    sync::Arc,
+    time::Duration,
+};
 
 use finchway_protocol::identity::Identity;
 use finchway_storage::DataDirectory;
@@ -21,7 +26,8 @@ const FILE_VERSION: u32 = 1;
 pub const DEFAULT_CAPACITY_TEST_INTERVAL: Duration = Duration::from_hours(7 * 24);
 /// A test that fails or confirms too little is repeated after this fraction of the interval: 8 h by default.
 const RETEST_DIVISOR: u32 = 21;
-/// A relay refuses a test during another authority's, as is usual for a new one. That is repeated after this many epochs.
+/// A relay refuses a test during another authority's, as is usual for a new one. That test, and the first of a
+/// series that fail, is repeated after this many epochs.
 const REFUSAL_RETRY_EPOCH_COUNT: u32 = 10;
 /// Other traffic can only lower a result, so the highest of this many counts.
 const RESULT_COUNT: usize = 3;
@@ -41,6 +47,8 @@ pub struct CapacityTable {
     results: BTreeMap<Identity, Vec<TestResult>>,
     /// The earliest time of each relay's next test.
     retry_times: BTreeMap<Identity, Instant>,
+    /// The relays whose latest test has failed.
+    failed_relays: BTreeSet<Identity>,
 }
 
 impl CapacityTable {
@@ -78,6 +86,10 @@ impl CapacityTable {
             results.retain(|result| result.tested_at.abs_diff(unix_time) < lifetime);
             !results.is_empty()
         });
+        if !self.failed_relays.is_empty() {
+            let listed = BTreeSet::from_iter(claims.iter().map(|claim| claim.record.identity));
+            self.failed_relays.retain(|relay| listed.contains(relay));
+        }
         self.update_claims(&mut claims);
         claims.retain(|claim| {
             let identity = &claim.record.identity;
@@ -101,7 +113,15 @@ impl CapacityTable {
         Some(claim)
     }
 
+    fn record_failure(&mut self, identity: Identity, kind: ErrorKind, epoch: Duration) {
+        if kind == ErrorKind::ResourceBusy || self.failed_relays.insert(identity) {
+            let delay = add_jitter(REFUSAL_RETRY_EPOCH_COUNT * epoch);
+            self.retry_times.insert(identity, Instant::now() + delay);
+        }
+    }
+
     fn record_result(&mut self, identity: Identity, rate: u64, tested_at: UnixTime) {
+        self.failed_relays.remove(&identity);
         let results = self.results.entry(identity).or_default();
         results.insert(0, TestResult { rate, tested_at });
         results.truncate(RESULT_COUNT);
@@ -138,10 +158,11 @@ pub async fn test_claims(state: Arc<AuthorityState>, interval: Duration) {
             }
             Err(error) => {
                 tracing::debug!("relay {identity:.8} failed a capacity test: {error}");
-                if error.kind() == ErrorKind::ResourceBusy {
-                    let delay = add_jitter(REFUSAL_RETRY_EPOCH_COUNT * state.store.timing.epoch);
-                    (state.capacities.lock().retry_times).insert(identity, Instant::now() + delay);
-                }
+                (state.capacities.lock()).record_failure(
+                    identity,
+                    error.kind(),
+                    state.store.timing.epoch,
+                );
             }
         }
     }
@@ -151,6 +172,28 @@ pub async fn test_claims(state: Arc<AuthorityState>, interval: Duration) {
 mod tests {
     use super::*;
     use crate::tests::synthetic::{START, create_record};
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_first_failed_test_is_repeated_within_minutes() {
+        let claim = Claim::new(create_record(0).into(), 1000);
+        let (mut table, mut test_count) = (CapacityTable::default(), 0);
+        for _ in 0..60 {
+            let interval = DEFAULT_CAPACITY_TEST_INTERVAL;
+            if table
+                .choose_due_claim(vec![claim.clone()], interval, START)
+                .is_some()
+            {
+                test_count += 1;
+                table.record_failure(
+                    claim.record.identity,
+                    ErrorKind::Other,
+                    Duration::from_secs(30),
+                );
+            }
+            sleep(Duration::from_mins(1)).await;
+        }
+        assert_eq!(test_count, 2);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn confirmed_claim_is_tested_once_a_week_and_another_three_times() {

@@ -94,12 +94,7 @@ fn first_test_of_a_line_above_its_max_rate_gives_a_lower_bound() {
 #[test]
 fn test_of_an_excessive_claim_fills_the_line_with_a_short_queue() {
     for (line_rate, round_trip) in list_lines() {
-        let start_time = Instant::now() + super::WARM_UP_DURATION;
-        let mut counter = super::ByteCounter {
-            start_time,
-            end_time: start_time + super::COUNTED_DURATION,
-            byte_count: 0,
-        };
+        let mut counter = super::ByteCounter::new(Instant::now());
         let window = Window::new(100 * line_rate, line_rate / 2);
         let outcome = simulate_test(line_rate, round_trip, window, &mut counter);
         let percent = 100 * counter.byte_count / super::COUNTED_DURATION.as_secs() / line_rate;

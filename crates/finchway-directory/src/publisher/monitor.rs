@@ -9,9 +9,8 @@ use std::{
 };
 
 use finchway_protocol::identity::Identity;
-use finchway_transport::tls::Connector;
+use finchway_transport::{source_address::find_source, tls::Connector};
 use rand::seq::IteratorRandom;
-use socket2::{Domain, Socket, Type};
 use tokio::time::sleep;
 
 use super::PublisherState;
@@ -54,19 +53,12 @@ fn list_source_addresses(state: &PublisherState) -> Vec<IpAddr> {
     let settings = state.store.get_settings();
     let servers = settings.authorities.iter();
     servers
-        .filter_map(|server| find_source_address(server.address))
+        .filter_map(|server| find_source(server.address))
         .collect()
 }
 
 pub fn is_own_address(address: SocketAddr) -> bool {
-    address.ip().to_canonical().is_loopback() || find_source_address(address) == Some(address.ip())
-}
-
-/// Connecting a UDP socket looks up the route and sends nothing.
-fn find_source_address(destination: SocketAddr) -> Option<IpAddr> {
-    let socket = Socket::new(Domain::for_address(destination), Type::DGRAM, None).ok()?;
-    socket.connect(&destination.into()).ok()?;
-    Some(socket.local_addr().ok()?.as_socket()?.ip())
+    address.ip().to_canonical().is_loopback() || find_source(address) == Some(address.ip())
 }
 
 /// Asks one authority that sees the relay through NAT, if there is one. The address must be the

@@ -3,7 +3,7 @@
 use std::{io, net::IpAddr, sync::Arc};
 
 use finchway_protocol::identity::Identity;
-use finchway_transport::tls::Connector;
+use finchway_transport::{source_address::find_source, tls::Connector};
 use tokio::time::sleep;
 
 use super::PublisherState;
@@ -11,8 +11,12 @@ use crate::{
     RelayRecord,
     dialer::Dialer,
     message::{MAX_SMALL_MESSAGE_SIZE, Request, Response},
+    settings::ServerAddress,
     time::{add_jitter, get_unix_time},
 };
+
+/// A relay whose IPv4 fails for long publishes again after at most this many update intervals.
+const MAX_IPV4_RETRY_INTERVAL_COUNT: u32 = 4;
 
 /// The content of [`Response::Accepted`].
 #[derive(Clone, Copy)]
@@ -40,6 +44,7 @@ async fn maintain_publication(state: Arc<PublisherState>, authority: Identity) {
     let mut starts = state.store.authority_starts.subscribe();
     let mut accepted_run_id = None;
     let mut retry_delay = timing.min_retry_delay;
+    let mut ipv4_retry_delay = timing.min_retry_delay;
     let mut is_pending = true;
     loop {
         let interval = state.store.get_update_interval();
@@ -60,6 +65,13 @@ async fn maintain_publication(state: Arc<PublisherState>, authority: Identity) {
                 // Long enough for the descriptor to come back in a list.
                 delay *= 2;
                 retry_delay = timing.min_retry_delay;
+                is_pending = lacks_ipv4_listing(&state, authority, acceptance);
+                if is_pending {
+                    delay = ipv4_retry_delay;
+                    ipv4_retry_delay = (2 * delay).min(MAX_IPV4_RETRY_INTERVAL_COUNT * interval);
+                } else {
+                    ipv4_retry_delay = timing.min_retry_delay;
+                }
             } else {
                 delay = retry_delay;
                 retry_delay = (2 * retry_delay).min(interval);
@@ -75,6 +87,25 @@ async fn maintain_publication(state: Arc<PublisherState>, authority: Identity) {
             _ = restart => is_pending = true,
         }
     }
+}
+
+/// Returns whether a wildcard relay has published over IPv6 although it has a route over IPv4, as when
+/// an outage ends between the two attempts. Most peers need IPv4, and all authorities the same address.
+fn lacks_ipv4_listing(
+    state: &PublisherState,
+    authority: Identity,
+    acceptance: &Acceptance,
+) -> bool {
+    let has_ipv4_route = |server: &ServerAddress| {
+        server.address.ip().to_canonical().is_ipv4() && find_source(server.address).is_some()
+    };
+    acceptance.address.to_canonical().is_ipv6()
+        && state.get_wildcard_address().is_some()
+        && !state.is_withdrawn()
+        && state
+            .find_authority_addresses(authority)
+            .iter()
+            .any(has_ipv4_route)
 }
 
 /// A stale list does not count: its authority may have lost its disk and be waiting for relays.

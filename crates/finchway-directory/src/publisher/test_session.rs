@@ -49,6 +49,8 @@ struct Session {
 /// would correct it. The driver's window then bounds the queue.
 #[derive(Clone)]
 pub struct SessionMeter {
+    /// A test by an authority on the same host says nothing about the line.
+    pub crosses_line: bool,
     uplink: Arc<dyn Uplink>,
     traffic: Arc<Mutex<Traffic>>,
 }
@@ -131,6 +133,7 @@ impl TestSessions {
             deadline: now + MAX_TEST_DURATION,
             connection_count: 0,
             meter: SessionMeter {
+                crosses_line: true,
                 uplink: self.uplink.clone(),
                 traffic: Arc::new(Mutex::new(traffic)),
             },
@@ -173,7 +176,7 @@ impl TestMeter for SessionMeter {
         }
         traffic.echoed_bytes += chunk_bytes.min(reply_bytes);
         let duration = now - traffic.counted_since;
-        if duration >= PROOF_DURATION {
+        if duration >= PROOF_DURATION && self.crosses_line {
             let rate = traffic.echoed_bytes as f64 / duration.as_secs_f64();
             self.uplink.record_tested_rate(rate as u64);
             (traffic.counted_since, traffic.echoed_bytes) = (now, 0);

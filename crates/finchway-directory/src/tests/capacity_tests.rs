@@ -1,6 +1,10 @@
 //! Capacity tests between real authorities and publishers, and the limits of both ends.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use finchway_protocol::identity::IdentityKey;
 use finchway_transport::tls::Connector;
@@ -14,7 +18,8 @@ use super::fixture::{FixedUplink, Host, Network, wait_until};
 use crate::{
     TestOffer, Uplink, WeightLimit,
     capacity_test::{
-        MAX_FIRST_BYTES, MAX_FIRST_TEST_BYTES, TestMeter, measure_line, measure_relay,
+        MAX_FIRST_BYTES, MAX_FIRST_TEST_BYTES, MAX_TEST_DURATION, TestGrant, TestMeter,
+        answer_chunks, measure_line, measure_relay,
     },
     message::{
         Connection, MAX_SMALL_MESSAGE_SIZE, Request, Response, encode_message, read_request,
@@ -191,4 +196,49 @@ async fn test_may_exceed_the_capacity_only_while_the_relay_is_not_busy() {
             expected_seconds
         );
     }
+}
+
+#[tokio::test]
+async fn test_by_an_authority_on_the_same_host_changes_no_rate_of_the_line() {
+    let network = Network::new(1, 1);
+    let relay = network.start_relay(0).await;
+    let connector = Connector::new(Some(&network.authority_hosts[0].key));
+    let server = network.relay_hosts[0].get_server_address();
+    assert!(measure_relay(&connector, server, 0).await.unwrap() > 0);
+    assert_eq!(relay.uplink.tested_rate_count.load(Ordering::Relaxed), 0);
+}
+
+/// Answers at once, except for one pause.
+struct PausingMeter(Option<Duration>);
+
+impl TestMeter for PausingMeter {
+    fn reserve_chunk(&mut self, _: u64, _: u64) -> Option<Duration> {
+        Some(self.0.take().unwrap_or_default())
+    }
+
+    fn record_reply(&mut self, _: u64, _: u64) {}
+}
+
+#[tokio::test]
+async fn test_that_a_pause_interrupts_gives_no_result() {
+    let host = Host::new();
+    let _listener = host
+        .listen(async |mut accepted| {
+            read_request(&mut accepted.stream).await.unwrap();
+            let offer = TestOffer {
+                max_rate: 100_000,
+                safe_rate: 0,
+            };
+            let response = encode_message(&Response::TestOffer(offer));
+            write_bytes(&mut accepted.stream, &response).await.unwrap();
+            let grant = TestGrant {
+                offer,
+                deadline: Instant::now() + MAX_TEST_DURATION,
+                meter: PausingMeter(Some(Duration::from_secs(8))),
+            };
+            _ = answer_chunks(&mut accepted.stream, grant).await;
+        })
+        .await;
+    let result = measure_relay(&Connector::new(None), host.get_server_address(), 0).await;
+    assert!(result.unwrap_err().to_string().contains("no reply"));
 }

@@ -121,12 +121,14 @@ impl Host {
 pub struct FixedUplink {
     pub capacity: u64,
     pub charged_bytes: AtomicUsize,
+    pub tested_rate_count: AtomicUsize,
 }
 
 impl FixedUplink {
     pub fn new(capacity: u64) -> Arc<Self> {
         Arc::new(Self {
             capacity,
+            tested_rate_count: AtomicUsize::new(0),
             charged_bytes: AtomicUsize::new(0),
         })
     }
@@ -144,6 +146,10 @@ impl Uplink for FixedUplink {
         })
     }
 
+    fn record_tested_rate(&self, _: u64) {
+        self.tested_rate_count.fetch_add(1, Ordering::Relaxed);
+    }
+
     fn charge_bytes(&self, byte_count: usize, _: u64) {
         self.charged_bytes.fetch_add(byte_count, Ordering::Relaxed);
     }
@@ -151,6 +157,7 @@ impl Uplink for FixedUplink {
 
 pub struct RunningRelay {
     pub publisher: Publisher,
+    pub uplink: Arc<FixedUplink>,
     listener: JoinSet<()>,
 }
 
@@ -231,9 +238,16 @@ impl Network {
         let host = &self.relay_hosts[index];
         let settings = host.get_descriptor_settings();
         let uplink = FixedUplink::new(self.relay_capacity);
-        let publisher =
-            Publisher::start(self.settings.clone(), settings, &host.key, None, uplink).unwrap();
+        let publisher = Publisher::start(
+            self.settings.clone(),
+            settings,
+            &host.key,
+            None,
+            uplink.clone(),
+        )
+        .unwrap();
         RunningRelay {
+            uplink,
             publisher: publisher.clone(),
             listener: host
                 .listen(async move |accepted| {

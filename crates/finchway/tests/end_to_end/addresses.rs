@@ -167,3 +167,56 @@ fn session_resumes_at_the_address_of_an_endpoint_that_was_removed_and_added() {
     set_address(Some(address));
     assert_echoes(&stream, b"still open");
 }
+
+#[test]
+fn wildcard_relay_is_listed_at_its_ipv4_address_again_after_an_outage_of_ipv4() {
+    run_in_namespaces(|| {
+        wait_until("loopback has IPv6", || TcpListener::bind("[::1]:0").is_ok());
+        let testnet = Testnet::start_minimal();
+        let [authority, relay] = ["authority0", "middle0"].map(|name| testnet.get_node(name));
+        let [authority_port, port] = [authority, relay].map(|node| node.address.unwrap().port());
+        let addresses = ["127.0.0.9", "[::1]"].map(|host| format!("{host}:{authority_port}"));
+        let first_address = authority.address.unwrap();
+        edit_config(
+            authority,
+            &format!(
+                "listen = ['{first_address}', '{}', '{}']",
+                addresses[0], addresses[1]
+            ),
+        );
+        let _authority = restart_under(&[], "directory", authority);
+        let entries = addresses.map(|address| {
+            format!(
+                "{{ address = '{address}', identity = '{}' }}",
+                authority.identity
+            )
+        });
+        edit_config(
+            relay,
+            &format!(
+                "listen = '[::]:{port}'\nauthorities = [{}]",
+                entries.join(", ")
+            ),
+        );
+        let is_listed_at = |host: &str| {
+            let mut command = create_command(FINCHWAY);
+            command
+                .args(["relays", "--json", "--config"])
+                .arg(&authority.config);
+            command.read_text().contains(&format!("{host}:{port}"))
+        };
+
+        run_script(
+            "nft 'add table ip outage; add chain ip outage output { type filter hook output priority 0; }'
+            nft add rule ip outage output ip daddr 127.0.0.9 drop",
+        );
+        let _relay = restart_relay(relay);
+        wait_until("the relay is listed at its IPv6 address", || {
+            is_listed_at("[::1]")
+        });
+        run_script("nft delete table ip outage");
+        wait_until("the relay is listed at its IPv4 address", || {
+            is_listed_at("127.0.0.1")
+        });
+    });
+}
