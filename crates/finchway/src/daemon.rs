@@ -3,6 +3,7 @@
 mod client;
 #[cfg(feature = "testnet")]
 mod client_group;
+mod control_socket;
 mod kinds;
 mod services;
 mod signals;
@@ -98,6 +99,11 @@ pub trait Daemon: Sized + Send + Sync + 'static {
 
     fn get_services(&self) -> Option<Arc<HiddenServices>> {
         None
+    }
+
+    /// Adds to `settings` what [`Self::reload`] needs from the disk, for which only this may wait.
+    fn prepare_reload(_settings: &mut Settings<Self>, _data_directory: &Path) -> Result<()> {
+        Ok(())
     }
 
     fn reload(&self, _settings: Settings<Self>) -> Result<()> {
@@ -501,8 +507,10 @@ impl<D: Daemon> Service<D> {
         self.received_signals.set_has_reload(true);
         let (path, directory) = (self.config_path.clone(), self.daemon.get_directory());
         let has_directory = directory.is_some();
+        let data_directory = self.data_directory.clone();
         let load_files = move || -> Result<LoadedFiles<D>> {
-            let (config, settings) = Config::load(&path)?;
+            let (config, mut settings) = Config::load(&path)?;
+            D::prepare_reload(&mut settings, data_directory.get_path())?;
             let network = has_directory.then(|| config.load_network()).transpose()?;
             Ok((config, settings, network))
         };

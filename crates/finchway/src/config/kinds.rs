@@ -13,7 +13,7 @@ use finchway_config::{
 };
 use finchway_directory::{
     AuthorityAddress, AuthoritySettings, DEFAULT_CAPACITY_TEST_INTERVAL, ExitPolicy, FamilySecret,
-    Membership, RelayDetails, RelaySet, Roles,
+    Membership, RelayDetails, RelaySet, Roles, hidden::ServiceKey,
 };
 use finchway_protocol::{identity::Identity, message::HopAddress};
 use finchway_relay::{
@@ -198,6 +198,8 @@ pub struct ClientDaemonSettings {
     pub relays: RelayLists,
     pub core: ClientSettings,
     pub services: Vec<ServiceEntry>,
+    /// The key of each of `services`, once the daemon has read them.
+    pub service_keys: Vec<ServiceKey>,
     pub control_socket: Option<PathBuf>,
     pub metrics_port: Option<u16>,
     pub onion_alias: bool,
@@ -275,6 +277,7 @@ impl KindConfig for ClientConfig {
             relays,
             core,
             services: client.services.clone(),
+            service_keys: Vec::new(),
             control_socket: (client.control_socket.as_ref()).map(|path| file.resolve_path(path)),
             metrics_port: config.common.metrics_listen.map(|address| address.0.port()),
             onion_alias: client.onion_alias,

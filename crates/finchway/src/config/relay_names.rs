@@ -16,7 +16,7 @@ const PINS_FILE_VERSION: u32 = 1;
 
 /// As many digits as `status` shows.
 const MIN_PREFIX_LENGTH: usize = 8;
-/// That of a nickname. Longer text can only be meant as a full identity.
+/// That of a nickname, in characters. Longer text can only be meant as an identity.
 const MAX_NAME_LENGTH: usize = 32;
 
 /// In the order of [`RelayLists`].
@@ -34,8 +34,14 @@ impl TryFrom<String> for RelayReference {
     type Error = <Identity as std::str::FromStr>::Err;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
+        let is_prefix = |name: &str| {
+            name.len() < 2 * size_of::<Identity>()
+                && name.bytes().all(|byte| byte.is_ascii_hexdigit())
+        };
         match text.trim() {
-            name if (1..=MAX_NAME_LENGTH).contains(&name.len()) => {
+            name if !name.is_empty()
+                && (name.chars().count() <= MAX_NAME_LENGTH || is_prefix(name)) =>
+            {
                 Ok(Self::Name(name.to_ascii_lowercase()))
             }
             identity => identity.parse().map(Self::Identity),

@@ -39,11 +39,7 @@ impl CommonConfig {
             "metrics_listen",
             config.metrics_listen.map(|address| address.0.port()),
         )?;
-        if config.data_directory.as_os_str().is_empty() || config.data_directory.starts_with("~") {
-            let cause =
-                "expected an absolute path, or one relative to this file; `~` is not expanded";
-            return Err(file.reject_key("data_directory", cause));
-        }
+        check_path_syntax(file, &config.data_directory)?;
         check_data_directory(file, &config.data_directory)?;
         config.data_directory = file.resolve_path(&config.data_directory);
         config.network_file = resolve_file_path(file, "network_file", config.network_file)?;
@@ -91,10 +87,19 @@ pub fn read_directory_settings(
     Ok((config.data_directory, settings))
 }
 
+fn check_path_syntax(file: &ConfigFile, data_directory: &Path) -> Result<(), ConfigError> {
+    if data_directory.as_os_str().is_empty() || data_directory.starts_with("~") {
+        let cause = "expected an absolute path, or one relative to this file; `~` is not expanded";
+        return Err(file.reject_key("data_directory", cause));
+    }
+    Ok(())
+}
+
 /// Ignores all other keys, so that `status` works for any kind of daemon, and after a bad edit.
 pub fn read_data_directory(config_path: &Path) -> Result<PathBuf, ConfigError> {
     let file = ConfigFile::read(config_path)?;
     let path = file.parse_leniently::<Location>()?.data_directory;
+    check_path_syntax(&file, &path)?;
     Ok(find_linked_data_directory(&file, &path).unwrap_or_else(|| file.resolve_path(&path)))
 }
 

@@ -2,7 +2,7 @@
 
 use std::{
     env,
-    fs::DirBuilder,
+    fs::{self, DirBuilder},
     io::Write,
     os::unix::fs::DirBuilderExt,
     path::{self, Path, PathBuf},
@@ -69,13 +69,18 @@ pub fn write_user_config(network_file: &Path, socks_listen: &[Address]) -> Resul
         "socks_listen".to_owned(),
         toml::Value::try_from(socks_listen)?,
     );
+    let text = format!("{HEADER}{table}");
+    // A restart needs no room on the disk.
+    if fs::read_to_string(&path).is_ok_and(|previous| previous == text) {
+        return Ok(path);
+    }
     let write_file = || {
         DirBuilder::new()
             .recursive(true)
             .mode(0o700)
             .create(path.with_file_name(""))?;
         let mut file = AtomicWriteFile::open(&path)?;
-        write!(file, "{HEADER}{table}")?;
+        file.write_all(text.as_bytes())?;
         file.commit()
     };
     write_file().with_context(|| format!("cannot write {path:?}"))?;

@@ -1,18 +1,18 @@
 //! The client daemon: the library, and a proxy in front of it.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use finchway_client::ClientCore;
 use finchway_directory::DirectoryHandle;
-use finchway_proxy::{ControlServer, HandoverAddress, HandoverServer, Proxy};
+use finchway_proxy::{HandoverAddress, HandoverServer, Proxy};
 use finchway_storage::DataDirectory;
 use finchway_transport::listener::bind_listener;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::{net::TcpListener, time::timeout};
 
-use super::{Daemon, HiddenServices};
+use super::{Daemon, HiddenServices, control_socket::ControlSocket, services::load_key};
 use crate::{
     config::{ClientConfig, ClientDaemonSettings, NamePins},
     status::{ClientDaemonStatus, StatusDetails},
@@ -24,7 +24,7 @@ const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Client {
     pub(super) core: ClientCore,
     proxy: Proxy,
-    control_server: Option<ControlServer>,
+    control_server: Option<ControlSocket>,
     /// Absent in a client without a data directory.
     services: Option<Arc<HiddenServices>>,
     /// Absent in such a client too.
@@ -96,17 +96,18 @@ impl Daemon for Client {
             .and_then(|address| HandoverServer::start(client.core.clone(), &address))
             .inspect_err(|error| tracing::warn!("cannot listen for `finchway run`: {error}"))
             .ok();
-        let services =
-            HiddenServices::start(client.core.clone(), data_directory, &settings.services);
-        client.services = Some(services?);
+        Self::prepare_reload(&mut settings, data_directory.get_path())?;
+        let services = HiddenServices::start(client.core.clone(), data_directory)?;
+        services
+            .apply_entries(services.check_entries(&settings.services, &settings.service_keys)?)?;
+        client.services = Some(services);
         client.core.set_onion_alias(settings.onion_alias);
         client.proxy.set_early_replies(settings.early_socks_reply);
         if let Some(path) = &settings.control_socket {
             let proxy_ports = client.proxy.get_addresses().iter().map(SocketAddr::port);
             let own_ports = proxy_ports.chain(settings.metrics_port).collect();
-            let server = ControlServer::start(client.core.clone(), path, own_ports);
-            client.control_server =
-                Some(server.with_context(|| format!("cannot create control_socket {path:?}"))?);
+            let server = ControlSocket::start(client.core.clone(), path.clone(), own_ports);
+            client.control_server = Some(server?);
         }
         client.core.register_metrics(registry);
         for address in client.proxy.get_addresses() {
@@ -139,6 +140,13 @@ impl Daemon for Client {
         self.services.clone()
     }
 
+    fn prepare_reload(settings: &mut ClientDaemonSettings, data_directory: &Path) -> Result<()> {
+        let keys =
+            (settings.services.iter()).map(|entry| load_key(data_directory, entry.name.as_ref()));
+        settings.service_keys = Result::from_iter(keys)?;
+        Ok(())
+    }
+
     fn reload(&self, mut settings: ClientDaemonSettings) -> Result<()> {
         let state = self.services.as_ref().zip(self.name_pins.as_ref());
         let (services, (current_pins, data_directory)) =
@@ -147,7 +155,7 @@ impl Daemon for Client {
         let pins =
             current_pins.pin_names(&settings.relays, &self.core.get_directory().list_relays())?;
         (settings.relays).apply_to(&mut settings.core.paths, |name| pins.get_identity(name))?;
-        let entries = services.load_entries(&settings.services)?;
+        let entries = services.check_entries(&settings.services, &settings.service_keys)?;
         self.core.reload(&settings.core)?;
         self.core.set_onion_alias(settings.onion_alias);
         self.proxy.set_early_replies(settings.early_socks_reply);

@@ -35,11 +35,7 @@ pub struct HiddenServices {
 pub struct LoadedEntries(BTreeMap<KeyName, (ServiceEntry, ServiceKey)>);
 
 impl HiddenServices {
-    pub fn start(
-        core: ClientCore,
-        data_directory: Arc<DataDirectory>,
-        entries: &[ServiceEntry],
-    ) -> Result<Arc<Self>> {
+    pub fn start(core: ClientCore, data_directory: Arc<DataDirectory>) -> Result<Arc<Self>> {
         let assignments = KeyAssignments::load(data_directory.get_path())?;
         let services = Self {
             core,
@@ -53,12 +49,15 @@ impl HiddenServices {
                 tracing::warn!("cannot use a private service: {error:#}");
             }
         }
-        services.apply_entries(services.load_entries(entries)?)?;
         Ok(Arc::new(services))
     }
 
-    /// Does all that can fail in a change to `entries`, and changes no service.
-    pub fn load_entries(&self, entries: &[ServiceEntry]) -> Result<LoadedEntries> {
+    /// Does all that can fail in a change to `entries` with `keys`, and changes no service.
+    pub fn check_entries(
+        &self,
+        entries: &[ServiceEntry],
+        keys: &[ServiceKey],
+    ) -> Result<LoadedEntries> {
         let configured = self.configured.lock();
         let mut hostnames =
             Vec::from_iter((self.core.get_service_statuses().iter()).map(|status| status.hostname));
@@ -67,16 +66,15 @@ impl HiddenServices {
             services.all(|service| service.get_name() != *hostname)
         });
         let mut loaded = BTreeMap::new();
-        for entry in entries {
+        for (entry, key) in entries.iter().zip(keys) {
             let name = entry.name.clone().context("a service has no name")?;
-            let key = load_key(self.data_directory.get_path(), Some(&name))?;
             if hostnames.contains(&key.get_name()) {
                 bail!(
                     "the key of the service \"{name}\" is in use by another service or by `finchway serve`"
                 );
             }
             hostnames.push(key.get_name());
-            loaded.insert(name, (entry.clone(), key));
+            loaded.insert(name, (entry.clone(), key.clone()));
         }
         Ok(LoadedEntries(loaded))
     }
@@ -183,7 +181,7 @@ impl HiddenServices {
     }
 }
 
-fn load_key(data_directory: &Path, name: Option<&KeyName>) -> Result<ServiceKey> {
+pub fn load_key(data_directory: &Path, name: Option<&KeyName>) -> Result<ServiceKey> {
     Ok(match name {
         Some(name) => ServiceKey::load_or_create(data_directory, name)?,
         None => ServiceKey::generate(),

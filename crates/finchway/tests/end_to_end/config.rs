@@ -303,3 +303,33 @@ fn setting_that_lands_in_the_table_of_transports_is_rejected() {
         assert!(!message.contains("Secret"), "{message}");
     }
 }
+
+#[test]
+fn relay_can_be_named_by_any_nickname_or_prefix() {
+    let directory = TempDir::new().unwrap();
+    let (nickname, prefix) = ("я".repeat(32), &IDENTITY[..40]);
+    let text = format!(
+        "data_directory = 'data'\nexcluded_relays = ['{nickname}', '{prefix}']\n{}",
+        format_authorities()
+    );
+    assert_contains(
+        &create_check_command(&directory, "client", &text).read_text(),
+        &nickname,
+    );
+}
+
+#[test]
+fn no_key_is_created_under_a_literal_tilde() {
+    let directory = TempDir::new().unwrap();
+    fs::write(
+        directory.path().join("node.toml"),
+        "data_directory = '~/state'",
+    )
+    .unwrap();
+    let mut command = create_command(FINCHWAY);
+    command
+        .current_dir(&directory)
+        .args(["service-key", "home", "--config", "node.toml"]);
+    assert_contains(&command.read_error(2), "`~` is not expanded");
+    assert!(!directory.path().join("~").exists());
+}

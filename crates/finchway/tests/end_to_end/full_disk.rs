@@ -217,3 +217,57 @@ fn relative_data_directory_needs_no_path_from_the_root() {
         ));
     });
 }
+
+#[test]
+fn client_restarts_on_a_full_disk_and_creates_its_control_socket_once_there_is_room() {
+    run_in_namespaces(|| {
+        let testnet = Testnet::start_minimal();
+        let client = testnet.get_node("client0");
+        let disk = client.config.with_file_name("disk");
+        run_script(&format!(
+            "mkdir {0}; mount -t tmpfs -o size=64k,mode=700 disk {0}",
+            disk.display()
+        ));
+        fs::write(disk.join("filler"), [0; 1 << 16]).unwrap();
+        edit_config(
+            client,
+            &format!("control_socket = {:?}", disk.join("control")),
+        );
+        let _process = restart_under(&[], "client", client);
+        assert_echoes(&testnet.open_stream(start_echo_server()), &PAYLOAD[..1000]);
+        fs::remove_file(disk.join("filler")).unwrap();
+        wait_until("the cookie is complete", || {
+            fs::read(disk.join("control.authcookie")).is_ok_and(|cookie| cookie.len() == 32)
+        });
+        std::os::unix::net::UnixStream::connect(disk.join("control")).unwrap();
+    });
+}
+
+#[test]
+fn client_without_a_configuration_file_restarts_on_a_full_disk() {
+    run_in_namespaces(|| {
+        let testnet = Testnet::start_minimal();
+        let (disk, network_file) = (
+            testnet.directory.path().join("disk"),
+            testnet.write_network_file(),
+        );
+        run_script(&format!(
+            "mkdir {0}; mount -t tmpfs -o size=256k,mode=700 disk {0}",
+            disk.display()
+        ));
+        for _ in 0..2 {
+            let mut command = std::process::Command::new(FINCHWAY);
+            command
+                .env("XDG_STATE_HOME", &disk)
+                .args(["client", "--network"])
+                .arg(&network_file);
+            let mut process = BackgroundProcess::spawn(&mut command);
+            wait_until("the proxy listens", || {
+                process.assert_running();
+                process.read_log().contains("serving SOCKS")
+            });
+            process.stop(Signal::TERM);
+            fs::write(disk.join("filler"), vec![0; 1 << 18]).unwrap_err();
+        }
+    });
+}

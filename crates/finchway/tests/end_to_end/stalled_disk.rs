@@ -82,6 +82,28 @@ fn client_with_new_guards_serves_streams_on_a_stalled_disk() {
 }
 
 #[test]
+fn client_serves_streams_while_a_reload_waits_for_the_key_of_a_new_service() {
+    let (server, testnet) = (start_echo_server(), Testnet::start_minimal());
+    let client = testnet.get_node("client0");
+    edit_config(
+        client,
+        &format!("socks_listen = '{}'", testnet.get_proxy_address()),
+    );
+    let process = restart_on_stalled_disk("client", client);
+    let count_syncs = || process.0.read_log().matches("fsync(").count();
+    let sync_count = count_syncs();
+    edit_config(
+        client,
+        &format!(
+            "services = [{{ name = 'site', ports = {{ 80 = '{server}' }}, authorized_clients = ['*'] }}]"
+        ),
+    );
+    send_signal(process.0.get_pid(), Signal::HUP);
+    wait_until("the key's write has started", || count_syncs() > sync_count);
+    assert_echoes(&testnet.open_stream(server), b"open");
+}
+
+#[test]
 fn start_that_creates_files_does_not_wait_for_a_stalled_disk() {
     let testnet = Testnet::start_minimal();
     for (kind, name) in [
