@@ -70,7 +70,7 @@ One client's low-rate circuits can still take 70% of a middle that is smaller th
 | The guard reacts to the middle's refusals | It starts with a refused user, and again after each demotion has expired |
 | The guard applies the client's share to each next link, by the middle's listed capacity | The best of the three. It needs a meter for each pair of a client and a link, and protects no exit |
 
-None of them stops a deliberate client, which can use many guards.
+None of them stops a deliberate client, which can use many guards. The client [now applies the third itself](bugs/k09-client-fills-small-hop.md), to exits too.
 
 ## A paced spare was taken for a full guard
 

@@ -4,6 +4,7 @@
 mod circuit;
 mod executor;
 mod guard_link;
+mod hop_shares;
 mod message;
 mod outage;
 mod request_window;

@@ -13,7 +13,7 @@ use finchway_protocol::{
     onion::{CircuitToken, Onion, SealedReport},
     reason::{RefusalReason, ResetReason, TeardownReason},
 };
-use finchway_scheduler::priority::ClientShare;
+use finchway_scheduler::priority::{CircuitLoad, ClientShare};
 
 use crate::{
     circuit::cell_queue::CellBatch,
@@ -73,6 +73,8 @@ pub enum CircuitCommand {
     SendMessage(ControlMessage),
     /// Names another circuit of this client to the same far end, which then reports stalls over it.
     SetStandby(Address),
+    /// Demotes a client's circuit whenever it exceeds these shares.
+    LimitLowRateLoad(Box<CircuitLoad>),
     /// Measures the round trip of a client's finished circuit.
     Probe,
     /// Lets the circuit close once it has been without a stream for a few seconds.

@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use super::{
     guard_link::LinkReceiver,
+    hop_shares::HopShares,
     message::{Message, MessageSender, detect_stall},
     request_window::RequestWindow,
 };
@@ -32,6 +33,7 @@ pub struct CircuitTask {
     pub identity_key: Arc<IdentityKey>,
     pub data_path: DataPath,
     pub request_window: Arc<RequestWindow>,
+    pub hop_shares: Arc<HopShares>,
     pub sender: MessageSender,
 }
 
@@ -41,6 +43,8 @@ impl CircuitTask {
         // The handshakes' state is several kilobytes, and the task lives as long as the circuit.
         let last_event = match Box::pin(self.build_circuit(link, base)).await {
             Ok((circuit, is_resume_only)) => {
+                let relays = self.order.route.iter_relays().map(|(_, relay)| relay);
+                self.hop_shares.limit_circuit(&circuit, relays);
                 let circuit = Arc::new(circuit);
                 self.sender
                     .send_message(Message::CircuitHandle(self.order.id, circuit.clone()));

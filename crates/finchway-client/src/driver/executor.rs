@@ -27,6 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{
     circuit::CircuitTask,
     guard_link::{GuardTask, LinkReceiver, LinkStatus},
+    hop_shares::HopShares,
     message::{Message, MessageSender, StreamCommand},
     outage::wait_for_network,
     request_window::RequestWindow,
@@ -56,6 +57,7 @@ type Task = AbortOnDropHandle<Option<()>>;
 
 /// The handle of a running pool.
 pub struct Driver {
+    pub hop_shares: Arc<HopShares>,
     pool: Arc<Mutex<Pool>>,
     sender: MessageSender,
     events: broadcast::Sender<ClientEvent>,
@@ -87,6 +89,7 @@ struct Executor {
     streams: HashMap<StreamId, mpsc::UnboundedSender<StreamCommand>>,
     outage_task: Option<Task>,
     request_window: Arc<RequestWindow>,
+    hop_shares: Arc<HopShares>,
 }
 
 impl Driver {
@@ -113,7 +116,9 @@ impl Driver {
         let active_guards = watch::Sender::default();
         let stream_references = Arc::new(());
         services.record_dormancy(false);
+        let hop_shares = Arc::new(HopShares::new(services.subscriber.clone()));
         let executor = Executor {
+            hop_shares: hop_shares.clone(),
             is_hosting: is_hosting.subscribe(),
             active_guards: active_guards.clone(),
             stream_references: stream_references.clone(),
@@ -134,6 +139,7 @@ impl Driver {
         };
         tasks.spawn_task(executor.run_pool(pool.clone(), messages));
         Self {
+            hop_shares,
             pool,
             sender,
             events,
@@ -426,6 +432,7 @@ impl Executor {
             identity_key: self.identity_key.clone(),
             data_path: self.services.data_path.clone(),
             request_window: self.request_window.clone(),
+            hop_shares: self.hop_shares.clone(),
             sender: self.sender.clone(),
         };
         let task = self.spawn_task(async move {

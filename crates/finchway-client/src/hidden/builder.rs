@@ -85,6 +85,7 @@ impl HiddenNode {
             result => result,
         }?;
         extend_circuit(&mut circuit, 2, [vanguard, last], last_purpose).await?;
+        (self.driver.hop_shares).limit_circuit(&circuit, [guard, vanguard, last]);
         Ok(circuit)
     }
 }

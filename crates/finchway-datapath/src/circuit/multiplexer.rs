@@ -16,6 +16,7 @@ use finchway_protocol::{
     reason::ResetReason,
     stream::MAX_UNCONFIRMED_BYTES,
 };
+use finchway_scheduler::priority::CircuitLoad;
 use foldhash::HashMap;
 
 use crate::{
@@ -119,6 +120,8 @@ pub(crate) struct Multiplexer {
     /// How long the circuit was blocked before its latest grant, if it has had one.
     pub last_credit_wait: Option<Duration>,
     pub token_scope: TokenScope,
+    /// Present at a client if a later hop is smaller than the guard.
+    pub low_rate_load: Option<Box<CircuitLoad>>,
     /// At a hidden service: the keys of the end-to-end layer, until the client's first cell.
     far_end_keys: Option<Box<HopKeys>>,
 }
@@ -149,6 +152,7 @@ impl Multiplexer {
             last_stream_cell_at: now,
             last_credit_wait: None,
             token_scope: TokenScope::default(),
+            low_rate_load: None,
             far_end_keys: None,
         }
     }

@@ -225,6 +225,11 @@ impl Engine {
                 self.sessions
                     .set_standby(key, standby, &mut self.forwarder, &mut self.context)
             }
+            CircuitCommand::LimitLowRateLoad(load) => {
+                if let Some(multiplexer) = self.forwarder.get_multiplexer(key) {
+                    multiplexer.low_rate_load = Some(load);
+                }
+            }
             CircuitCommand::Probe => {
                 self.sessions
                     .request_probe(key, &mut self.forwarder, &mut self.context)

@@ -89,7 +89,9 @@ impl RelaySettings {
             addresses: remove_covered_addresses(addresses),
             roles: self.roles,
             exit_policy: self.exit_policy.clone(),
-            advertised_bandwidth: self.advertised_bandwidth,
+            // Clients take the weight for the capacity, which an authority would test only later.
+            advertised_bandwidth: (self.advertised_bandwidth)
+                .map(|rate| rate.min(self.data_path.bandwidth_rate.unwrap_or(rate))),
             family_secret: self.family_secret.clone(),
             details: self
                 .details

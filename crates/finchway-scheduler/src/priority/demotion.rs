@@ -20,19 +20,19 @@ pub const MAX_LOW_RATE_PERCENT: u64 = 70;
 
 /// The part of the uplink that clients' shares divide. The margin to [`MAX_LOW_RATE_PERCENT`] covers
 /// the delay of a demotion, and later hops that measure a somewhat lower capacity.
-const SHARED_FRACTION: f64 = 0.6;
+pub(super) const SHARED_FRACTION: f64 = 0.6;
 
 /// A client may have this multiple of the rate that stays free, so alone it gets 7/8 of the shared part.
-const SHARE_FACTOR: f64 = 7.0;
+pub(super) const SHARE_FACTOR: f64 = 7.0;
 
 /// Every client may run three circuits at the highest low rate, however many clients there are.
-const MIN_CLIENT_RATE: f64 = 3.0 * LOW_RATE_CELL_BYTES_PER_SECOND as f64;
+pub(super) const MIN_CLIENT_RATE: f64 = 3.0 * LOW_RATE_CELL_BYTES_PER_SECOND as f64;
 
 /// Long enough that the frames which renew a demotion cost under 1% of a demoted circuit's traffic.
-const DEMOTION_DURATION: Duration = Duration::from_secs(4);
+pub(super) const DEMOTION_DURATION: Duration = Duration::from_secs(4);
 
 /// That of the load by which circuits are admitted.
-const TIME_CONSTANT: Duration = Duration::from_secs(1);
+pub(super) const TIME_CONSTANT: Duration = Duration::from_secs(1);
 
 /// An amount or rate of low-rate traffic, with packet headers.
 #[derive(Clone, Copy, Debug, Default)]
@@ -78,14 +78,14 @@ impl ClientLoad {
         }
     }
 
-    fn record_bytes(&mut self, byte_count: f64, flow_rate: f64, now: Instant) {
+    pub fn record_bytes(&mut self, byte_count: f64, flow_rate: f64, now: Instant) {
         self.bytes.record_amount(byte_count, now);
         (self.weighted_bytes).record_amount(byte_count * flow_rate, now);
     }
 
     /// Returns whether a flow of `flow_rate` must be demoted. One with under half the rate of those
     /// that carry the client's typical byte is not, so the client's own chat keeps its priority.
-    fn check_share(&mut self, flow_rate: f64, max_rate: f64, now: Instant) -> bool {
+    pub fn check_share(&mut self, flow_rate: f64, max_rate: f64, now: Instant) -> bool {
         let rate = self.bytes.get_rate(now);
         if rate <= max_rate {
             return false;

@@ -9,6 +9,7 @@ use finchway_protocol::{
     onion::{MAX_HOP_COUNT, Onion, Report},
     reason::{ExtendFailure, RefusalReason, TeardownReason},
 };
+use finchway_scheduler::priority::CircuitLoad;
 use tokio::sync::{Mutex, mpsc, watch};
 
 use super::PendingStream;
@@ -209,6 +210,11 @@ impl Circuit {
     /// compares the two when this one slows down. A standby serves the latest circuit that named it.
     pub fn set_standby(&self, standby: &Self) {
         self.post_command(CircuitCommand::SetStandby(standby.address));
+    }
+
+    /// Demotes a client's circuit whenever it exceeds the shares of `load`.
+    pub fn limit_low_rate_load(&self, load: CircuitLoad) {
+        self.post_command(CircuitCommand::LimitLowRateLoad(Box::new(load)));
     }
 
     /// Measures the round trip of a circuit that will not be extended. Without an answer, it stalls.

@@ -5,6 +5,7 @@ mod applications;
 mod boundary_values;
 mod circuits;
 mod client_errors;
+mod client_shares;
 mod config;
 mod connect;
 mod control;

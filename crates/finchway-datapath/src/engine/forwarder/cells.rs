@@ -15,6 +15,7 @@ use crate::{
     command::WorkerCommand,
     engine::{context::Context, links::Links},
     history::Direction,
+    statistics::to_low_rate_wire_bytes,
     table::{Address, ChannelKey},
 };
 
@@ -116,6 +117,10 @@ impl Forwarder {
             if demand != Demand::Low && channel.get_multiplexer().is_some_and(|end| end.is_client())
             {
                 context.egress.record_download(byte_count, context.now);
+            }
+            if demand == Demand::Low {
+                let wire_bytes = cells.iter().map(|cell| to_low_rate_wire_bytes(cell.len()));
+                self.record_own_low_rate_load(key, wire_bytes.sum(), links, context);
             }
             // Stream windows are backed by memory, so the end of a circuit always drains it.
             let next_wait = (demand != Demand::Low).then_some(Duration::ZERO);

@@ -195,7 +195,9 @@ impl Forwarder {
             multiplexer.streams.is_empty(),
             "a circuit with streams cannot change its side"
         );
+        let low_rate_load = multiplexer.low_rate_load.take();
         *multiplexer = Multiplexer::for_service(keys, scope, context.now);
+        multiplexer.low_rate_load = low_rate_load;
     }
 
     /// The join continues on the worker of `inbound`. A later teardown takes

@@ -1,4 +1,4 @@
-//! Spreads the demotion of a circuit, whose client exceeds its low-rate share at the guard, to both
+//! Spreads the demotion of a circuit, whose client exceeds its low-rate share at a hop, to both
 //! directions and to all later hops. Those then neither prioritize nor refuse new users for its traffic.
 
 use finchway_protocol::frame::Frame;
@@ -28,6 +28,20 @@ impl Forwarder {
         }
         if !is_inbound {
             links.send_control_frame(link, &Frame::Demote { circuit_id }, context);
+        }
+    }
+
+    /// Counts low-rate cells of `wire_bytes` at the circuit's client, which keeps its shares of small hops.
+    pub(super) fn record_own_low_rate_load(
+        &mut self,
+        key: ChannelKey,
+        wire_bytes: usize,
+        links: &mut Links,
+        context: &mut Context,
+    ) {
+        let load = (self.get_multiplexer(key)).and_then(|end| end.low_rate_load.as_mut());
+        if load.is_some_and(|load| load.record_cells(wire_bytes, context.now)) {
+            self.demote_circuit(key, links, context);
         }
     }
 

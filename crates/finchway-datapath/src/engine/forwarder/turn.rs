@@ -177,6 +177,9 @@ impl Forwarder {
         if must_demote {
             self.demote_circuit(key, links, context);
         }
+        if turn.demand == Demand::Low {
+            self.record_own_low_rate_load(key, wire_bytes, links, context);
+        }
         self.admit_traffic(key, length, links, context);
     }
 }

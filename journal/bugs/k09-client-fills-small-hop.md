@@ -1,0 +1,36 @@
+# One client filled a middle or exit that was smaller than its guard
+
+**Found by** an independent model's test of the recorded bugs (J35). One client's 40 sessions of 256 kbit/s passed a guard of 100 Mbit/s and filled an exit of 10. All 20 requests of another client failed with `interactive_load`, and the same at a small middle.
+
+**Cause.** Only a guard [demotes](../client-shares.md#the-low-rate-class) a client's circuits, and only by its own uplink. To a later hop, that client looks like 40, whom it must refuse.
+
+| Option | Verdict |
+|---|---|
+| The guard applies the share to each next link, by the middle's listed capacity | The design of [crowds.md](../crowds.md#not-built-a-client-that-fills-a-smaller-middle). It protects no exit, since the guard must not know that |
+| A full hop demotes its busiest circuits before it refuses | Rejected on paper. Forty users of 256 kbit/s would lose P3, and the hop would admit more without end, against P5 |
+| The hop tells the client its rate or its load | Rejected on paper. An exit could name any rate at no cost, and see which circuits are then demoted together |
+| **That design, at the client, for every later hop** | Chosen. The client knows the whole path, and a guard already accepts `Demote` from it, so the protocol is unchanged and relays of 0.4.0 are protected too |
+
+A modified client can skip this, but it could also evade a guard's rule with several links.
+
+**Fix.** For each hop with under three quarters of the guard's weight, a client's circuits share a meter (`HopShare`). Beyond 52% of that weight, which is what a lone client gets at a guard, it demotes the busiest by the guard's own rule.
+Above three quarters, the guard's share is already below the hop's limit of 70%. Two rules differ from the guard's:
+
+- A circuit's first 48 KiB after a pause do not count. Every download starts as low-rate, and a surge of those [has demoted typing sessions](../crowds.md#what-it-costs) at a guard.
+- A circuit counts with at most 80 kB/s. Our first version lacked that. An exit declares the class of its cells, so it could have pushed any two circuits over the share, and learned whether they have one client.
+
+**The first run still failed** the original script, 20 of 20, although `greedy-low-rate:short:fast-guard` passed. The script's exit advertises 100 Mbit/s with a `bandwidth_rate` of 10, and its authority had not tested that.
+Such a claim is certain to be false, so a relay now claims at most its `bandwidth_rate`.
+
+**Result.** 0 of 20 requests fail, at the exit and at the middle, in one run each.
+
+In virtual time, `greedy-low-rate:short:fast-guard` has no failed stream in three seeds on each of three kernels, where every run had before.
+With the first version and one seed each on Linux 6.12, 14 other scenarios of admission and of waking load passed every check that CI requires, among them the two that [earlier rules](../crowds.md#two-rules-taken-back) had broken.
+
+**Test.** `one_client_does_not_fill_an_exit_that_is_smaller_than_its_guard` fails without the demotion.
+
+**Costs and limits.**
+
+- A client's busiest sessions beyond that share compete with bulk. A new relay's weight is below its capacity, so that starts early there, but never below 240 kB/s.
+- Those demotions tell an exit the same as a guard's; see the threat model.
+- The client cannot see other users' load, so two such clients together still fill the hop. So does one if the hop's line has fallen far below its weight.
