@@ -125,6 +125,8 @@ pub(crate) enum MemoryPressure {
 pub(crate) struct MemoryBudget {
     limit: AtomicUsize,
     total_limit: AtomicUsize,
+    /// A higher `limit` from before a reload, until the buffers that it has allowed have drained.
+    previous_limit: AtomicUsize,
     tcp_limit: AtomicUsize,
     has_tcp_pressure: AtomicBool,
     used: AtomicUsize,
@@ -161,6 +163,12 @@ impl MemoryBudget {
             .store(tcp_limit.try_into().unwrap_or(usize::MAX), Relaxed);
     }
 
+    /// As [`Self::set_limit`], but a lower `limit` closes only stalled holders.
+    pub fn reload_limit(&self, limit: u64) {
+        (self.previous_limit).fetch_max(self.limit.load(Relaxed), Relaxed);
+        self.set_limit(limit);
+    }
+
     pub fn set_total_limit(&self, total_limit: u64) {
         self.total_limit
             .store(total_limit.try_into().unwrap_or(usize::MAX), Relaxed);
@@ -170,6 +178,7 @@ impl MemoryBudget {
         MemoryTotals {
             limit: self.limit.load(Relaxed),
             total_limit: self.total_limit.load(Relaxed),
+            previous_limit: self.previous_limit.load(Relaxed),
             minimum: self.minimum.load(Relaxed),
             tcp_limit: self.tcp_limit.load(Relaxed),
             has_tcp_pressure: self.has_tcp_pressure.load(Relaxed),
@@ -189,6 +198,7 @@ pub(crate) struct MemoryTotals {
     /// Covers `minimum` too.
     total_limit: usize,
     minimum: usize,
+    previous_limit: usize,
     /// The kernel's memory for TCP above which it restricts all sockets of the host.
     tcp_limit: usize,
     has_tcp_pressure: bool,
@@ -341,6 +351,10 @@ impl MemoryAccount {
             }
         }
         self.totals = budget.read_totals();
+        let totals = &self.totals;
+        if totals.previous_limit > totals.limit && totals.sum_elastic_bytes() < totals.limit / 2 {
+            budget.previous_limit.store(0, Relaxed);
+        }
         self.elastic_limit = (self.totals.compute_elastic_limit(MAX_GROWTH_PERCENT))
             .min(self.totals.limit / 100 * MAX_ELASTIC_PERCENT);
     }
@@ -463,7 +477,8 @@ impl MemoryAccount {
     /// worker's proportional part of the way back to 90%. The kernel enforces limits of its own on its
     /// buffers, and loses no data by that.
     pub fn get_excess_bytes(&self) -> usize {
-        let MemoryTotals { used, limit, .. } = self.totals;
+        let totals = &self.totals;
+        let (used, limit) = (totals.used, totals.limit.max(totals.previous_limit));
         if used <= limit {
             return 0;
         }

@@ -135,6 +135,11 @@ impl Shared {
         self.memory.set_tcp_limit(byte_count, is_under_pressure);
     }
 
+    /// As [`Self::set_memory_limit`], but buffers beyond a lower limit drain, and are not evicted.
+    pub fn reload_memory_limit(&self, max_queue_memory: u64) {
+        self.memory.reload_limit(max_queue_memory);
+    }
+
     /// Sets the memory for all that `max_queue_memory` covers, and for every stream's minimum windows.
     pub fn set_total_memory_limit(&self, byte_count: u64) {
         self.memory.set_total_limit(byte_count);

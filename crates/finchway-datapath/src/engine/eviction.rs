@@ -76,8 +76,8 @@ impl Holder {
 
 impl Engine {
     /// Above `max_queue_memory`, closes the circuits and streams whose data has waited longest. Only
-    /// memory that was not reserved can lead there: initial windows of circuits, credit that a client
-    /// has failed to return, and what was held before a reload lowered the limit.
+    /// memory that was not reserved can lead there: initial windows of circuits, and credit that a client
+    /// has failed to return.
     pub(super) fn enforce_memory_limit(&mut self) {
         let excess_bytes = self.context.memory.get_excess_bytes();
         if excess_bytes == 0 {

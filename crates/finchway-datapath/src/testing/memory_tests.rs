@@ -169,6 +169,25 @@ fn a_slow_reader_is_not_evicted_while_admission_refuses() {
     assert!(count_slow_upload_bytes(13 << 20).unwrap() > 200_000);
 }
 
+#[test]
+fn a_reload_that_lowers_the_limit_evicts_no_transfer_that_is_read() {
+    for (node, sizes) in [(EXIT, (3 << 20, 1)), (CLIENT, (1, 3 << 20))] {
+        let mut case = Case::new(&mut Choices(&[]));
+        open_idle_streams(&mut case, node, sizes, 10);
+        case.network.server_write_limit = usize::MAX;
+        run_slow_readers(&mut case, 5);
+        let shared = case.network.nodes[node].shared.clone();
+        shared.reload_memory_limit(100_000);
+        run_slow_readers(&mut case, 5);
+        assert!(shared.get_load().lacks_stream_memory);
+        assert_eq!(
+            shared.sum_statistics().eviction_counts,
+            [0, 0],
+            "node {node}"
+        );
+    }
+}
+
 const SMALL_MEMORY: u64 = 2 << 20;
 
 fn create_case(node: usize, memory_limit: u64) -> Case {

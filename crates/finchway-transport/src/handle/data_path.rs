@@ -288,7 +288,7 @@ impl DataPath {
         self.get_uplink()
             .set_bandwidth_rate(settings.bandwidth_rate, Instant::now());
         let shared = &self.0.inboxes.shared;
-        shared.set_memory_limit(settings.max_queue_memory);
+        shared.reload_memory_limit(settings.max_queue_memory);
         shared.set_total_memory_limit(compute_total_limit(settings.max_queue_memory));
     }
 
