@@ -26,6 +26,7 @@ use finchway_protocol::{
 use futures_util::future::OptionFuture;
 use tokio::{
     sync::mpsc::{self, UnboundedReceiver, UnboundedSender},
+    task::yield_now,
     time::{Instant, sleep_until},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -60,7 +61,6 @@ const MAX_FETCH_DELAY: Duration = Duration::from_secs(15);
 const MAX_CATCH_UP_FETCH_DELAY: Duration = Duration::from_secs(4);
 /// No event reports that the pool has stopped waiting for newer lists.
 const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_BATCH_SIZE: usize = 256;
 
 type LaneId = u64;
 type CircuitId = u64;
@@ -148,19 +148,29 @@ impl Session {
         mut messages: UnboundedReceiver<Message>,
         mut updates: UnboundedReceiver<Update>,
     ) {
-        let (mut batch, mut next_time) = (Vec::new(), Instant::now());
+        let mut next_time = Instant::now();
         let (mut eviction, mut rules) = (None, self.node.watch_rules());
         loop {
             let mut is_evicted = false;
             tokio::select! {
                 biased;
                 Some(update) = updates.recv() => self.handle_update(update),
-                _ = messages.recv_many(&mut batch, MAX_BATCH_SIZE) => {
-                    batch.drain(..).for_each(|message| self.handle_message(message));
-                }
+                Some(message) = messages.recv() => self.handle_message(message),
                 Some(_) = OptionFuture::from(eviction.as_mut()) => (is_evicted, eviction) = (true, None),
                 () = rules.wait_for_change() => {}
                 () = sleep_until(next_time) => {}
+            }
+            // An update visits every stream, and Tokio runs a woken task ahead of the others that are
+            // ready. Without this, each of their events would cost an update.
+            yield_now().await;
+            while let Ok(update) = updates.try_recv() {
+                self.handle_update(update);
+            }
+            for _ in 0..messages.len() {
+                messages
+                    .try_recv()
+                    .into_iter()
+                    .for_each(|message| self.handle_message(message));
             }
             let now = Instant::now();
             let mut clock = Clock {
