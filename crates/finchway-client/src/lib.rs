@@ -8,6 +8,8 @@
 
 mod backoff;
 mod client;
+#[doc(hidden)]
+pub mod descriptors;
 mod destination;
 mod driver;
 mod error;

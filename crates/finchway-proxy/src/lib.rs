@@ -5,7 +5,6 @@
 
 mod association;
 mod control;
-mod descriptors;
 mod handover;
 mod http;
 mod lookup;
@@ -18,6 +17,8 @@ mod server;
 mod socks4;
 mod socks5;
 mod tasks;
+
+use finchway_client::descriptors;
 
 pub use self::{
     association::QUIC_PORT,

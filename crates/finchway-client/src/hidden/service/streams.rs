@@ -14,12 +14,14 @@ use slab::Slab;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{CircuitGroup, ServiceState};
-use crate::hidden::HiddenNode;
+use crate::{
+    descriptors::{DescriptorPermit, acquire_descriptor, get_service_share},
+    hidden::HiddenNode,
+};
 
 /// Ends before the client's own timeout.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Each stream takes a file descriptor of the client's process.
 const MAX_STREAM_COUNT: usize = 1000;
 /// A stream's least windows and socket buffers take under half of this part of `max_queue_memory`. The
 /// node's own streams therefore find memory, however many a service's clients open.
@@ -44,6 +46,7 @@ struct OwnedStream {
 struct Registration {
     registry: StreamRegistry,
     index: usize,
+    descriptor: Option<DescriptorPermit>,
 }
 
 /// A circuit's name. Each stream that the circuit has opened holds a clone, also after a move.
@@ -90,7 +93,11 @@ impl StreamRegistry {
             detached_since: None,
         });
         let registry = self.clone();
-        Registration { registry, index }
+        Registration {
+            registry,
+            index,
+            descriptor: None,
+        }
     }
 
     fn list_circuits_without(&self, stream_index: Option<usize>) -> HashSet<Address> {
@@ -144,10 +151,12 @@ impl ServiceState {
         circuit: &CircuitShare,
     ) -> bool {
         // Registered before the checks, so that a concurrent revocation or stop cannot miss the stream.
-        let registration = self.streams.register_stream(&stream, client, circuit);
+        let mut registration = self.streams.register_stream(&stream, client, circuit);
         let result = self.find_address(&stream, client).and_then(|address| {
             self.check_stream_limit(node, circuit)?;
             self.check_circuit_limit(&registration, circuit)?;
+            let descriptor = acquire_descriptor().map_err(|_| ResetReason::Overloaded)?;
+            registration.descriptor = Some(descriptor);
             Ok(address)
         });
         match result {
@@ -181,8 +190,10 @@ impl ServiceState {
         circuit: &CircuitShare,
     ) -> Result<(), ResetReason> {
         let load = node.shared.data_path.get_load();
-        let memory_share = load.max_queue_memory / node.services.lock().len().max(1) as u64;
-        let limit = MAX_STREAM_COUNT.min((memory_share / MEMORY_PER_STREAM) as usize + 1);
+        let service_count = node.services.lock().len().max(1);
+        let memory_limit = (load.max_queue_memory / MEMORY_PER_STREAM) as usize / service_count + 1;
+        let descriptor_limit = get_service_share().div_ceil(service_count);
+        let limit = MAX_STREAM_COUNT.min(memory_limit).min(descriptor_limit);
         // A circuit to a public service gets only as many streams as stay free for others.
         let earlier_count = Arc::strong_count(circuit) - 2;
         let reserved_count =

@@ -1,6 +1,6 @@
-//! Divides the process's descriptor limit.
+//! Divides the process's descriptor limit among a client's proxy and its hidden services.
 //!
-//! Every socket has a slot, and every socket that outlasts its request has a permit too. There are
+//! Every socket of the proxy has a slot, and every socket that outlasts its request has a permit too. There are
 //! more slots than permits, so a request at the limit is still read and gets an error reply.
 
 use std::{
@@ -39,6 +39,11 @@ pub struct DescriptorShortage;
 
 pub fn get_slot_count() -> usize {
     *MAX_PERMIT_COUNT + REJECTION_SLOTS
+}
+
+/// Returns how many permits the streams of all hidden services may take. The rest is for the client's own programs.
+pub(crate) fn get_service_share() -> usize {
+    *MAX_PERMIT_COUNT / 4 * 3
 }
 
 /// Takes the oldest [`RevocablePermit`].
