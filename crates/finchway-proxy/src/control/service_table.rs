@@ -7,8 +7,9 @@ use std::{
 };
 
 use finchway_client::{ClientCore, Service, ServiceError, ServiceName, ServiceOptions};
+use finchway_protocol::stream::RESUME_WINDOW;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::tasks::TaskGroup;
 
@@ -24,6 +25,7 @@ pub enum Owner {
 }
 
 /// A deleted service has no owner. It refuses new streams, and stays until its open ones have ended.
+/// It then stays for [`RESUME_WINDOW`], because a client that has lost the final acknowledgement resumes.
 type OwnedService = (Option<Owner>, Arc<Service>);
 
 pub struct ServiceTable {
@@ -47,6 +49,9 @@ impl ServiceTable {
         owner: Owner,
     ) -> Result<Arc<Service>, String> {
         let mut services = self.services.lock();
+        if services.len() >= MAX_SERVICES {
+            services.retain(|_, (owner, service)| owner.is_some() || has_streams(service));
+        }
         let is_full = services.len() >= MAX_SERVICES;
         let result = match services.entry(options.key.get_name()) {
             Entry::Vacant(_) if is_full => {
@@ -84,11 +89,15 @@ impl ServiceTable {
             return false;
         }
         service.set_ports(BTreeMap::new());
-        let services = self.services.clone();
-        let remove_if_unused = move || match services.lock().entry(name) {
+        let (services, mut removal_time) = (self.services.clone(), Instant::now());
+        let mut remove_if_unused = move || match services.lock().entry(name) {
             Entry::Occupied(entry) if entry.get().0.is_none() => {
-                let is_unused = entry.get().1.get_status().stream_count == 0;
-                is_unused.then(|| entry.remove()).is_some()
+                if has_streams(&entry.get().1) {
+                    removal_time = Instant::now() + RESUME_WINDOW;
+                }
+                (Instant::now() >= removal_time)
+                    .then(|| entry.remove())
+                    .is_some()
             }
             _ => true,
         };
@@ -99,4 +108,8 @@ impl ServiceTable {
         });
         true
     }
+}
+
+fn has_streams(service: &Service) -> bool {
+    service.get_status().stream_count > 0
 }

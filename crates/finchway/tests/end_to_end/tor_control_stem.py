@@ -4,9 +4,11 @@ import base64
 import socket
 import struct
 import sys
+import time
 
 import nacl.public
 import stem
+import stem.response
 from stem.control import Controller
 
 socket_path, echo_port, proxy_port = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
@@ -18,12 +20,17 @@ def connect_controller():
     return controller
 
 
-def open_stream(service, password=b"any"):
-    """Returns a stream that has echoed, or None."""
+def send_request(service: stem.response.ControlMessage, password: bytes) -> socket.socket:
     host = f"{service.service_id}.finch".encode()
     stream = socket.create_connection(("127.0.0.1", proxy_port))
     stream.sendall(b"\5\1\2\1\1u" + bytes([len(password)]) + password)
     stream.sendall(b"\5\1\0\3" + bytes([len(host)]) + host + struct.pack(">H", 7))
+    return stream
+
+
+def open_stream(service, password=b"any"):
+    """Returns a stream that has echoed, or None."""
+    stream = send_request(service, password)
     try:
         is_open = stream.recv(14, socket.MSG_WAITALL)[5] == 0
         return stream if is_open and has_echo(stream) else None
@@ -52,6 +59,13 @@ assert controller.remove_ephemeral_hidden_service(public.service_id)
 assert open_stream(public) is None and has_echo(stream)
 again = add_service(controller, key_type=public.private_key_type, key_content=public.private_key)
 assert again.service_id == public.service_id and open_stream(again)
+
+# A client that has lost the final acknowledgement of a stream resumes it, so the service outlasts that.
+finished = add_service(controller)
+with open_stream(finished):
+    assert controller.remove_ephemeral_hidden_service(finished.service_id)
+time.sleep(3)
+assert send_request(finished, b"new session").recv(14, socket.MSG_WAITALL)[5] == 0, "the deleted service has stopped"
 
 key = nacl.public.PrivateKey.generate()
 private = add_service(controller, client_auth_v3=base64.b32encode(bytes(key.public_key)).decode().rstrip("="))
