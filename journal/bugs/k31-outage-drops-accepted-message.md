@@ -10,6 +10,8 @@ It also ended a stream without offering the reset, so a server could keep its co
 An early reply counts as accepted data. The pool's test, data in a cell, is too weak here: the application may write after the circuit has gone, and then no cell carries it.
 A request of the library gets no early reply, and still fails after a few seconds.
 
+An independent model's test found the same loss by the other way: the *visitor* was offline for 40 s, and its application wrote 5 s after the reply. That stream had kept the 30 s of a request. The same rule fixes it.
+
 **Figures.** Before: 0 of 1,000 bytes. After: all, with the end of file.
 
 **Cost.** If the service is killed in the round trip of an open, that stream now waits like an open one.

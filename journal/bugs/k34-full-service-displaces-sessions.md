@@ -23,7 +23,7 @@ It also made room by closing old standbys, whose sessions rebuilt them at once a
 - A circuit beyond the limit has 3 s to get a stream. With one, it displaces the oldest circuit that has none. A standby displaces nothing.
 - A circuit's first new stream needs a slot. Streams keep the slot of a lost circuit for 20 s, as at an exit. Without a slot the answer is `busy`, so the request waits for up to 30 s as before.
 - A resume needs no slot. All circuits of a guard together may reach twice the limit, because one fault can bring both groups' streams to one.
-- A client whose new standby is closed backs off for up to two minutes.
+- A client whose new standby is closed backs off for up to two minutes. After a fault it waits about 5 s for the next, so that the resumes of others come first.
 
 **Cost.** A flood can take a quarter of a guard's circuits instead of an eighth. A waiting visitor now has its success reply, so it is reset after 30 s instead of getting an error reply.
 

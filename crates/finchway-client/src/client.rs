@@ -73,7 +73,7 @@ pub enum ClientError {
     Storage(#[from] StorageError),
 }
 
-/// A running client. A clone refers to the same one, which stops with its last clone and stream.
+/// A running client. A clone refers to the same one, which stops with its last clone, stream and service.
 ///
 /// Every method must be called within a Tokio runtime.
 #[derive(Clone)]

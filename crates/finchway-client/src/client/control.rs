@@ -58,6 +58,7 @@ impl ClientCore {
                     Some(*id),
                     route
                         .iter()
+                        .filter(|_| record.circuit.strong_count() > 0)
                         .map(|relay| describe_hop(*relay, None))
                         .collect(),
                 ),

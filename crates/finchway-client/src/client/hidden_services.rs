@@ -19,7 +19,7 @@ impl ClientCore {
         let rules = self.0.requests.lock();
         match rules.is_shutting_down {
             true => Err(ServiceError::ShuttingDown),
-            false => self.0.hidden.start_service(options),
+            false => self.0.hidden.start_service(self.clone(), options),
         }
     }
 

@@ -113,8 +113,10 @@ struct GatewayState {
 }
 
 impl HiddenNode {
+    /// The service keeps `owner` until it has stopped.
     pub fn start_service(
         self: &Arc<Self>,
+        owner: impl Send + 'static,
         options: ServiceOptions,
     ) -> Result<Service, ServiceError> {
         validate_clients(&options.authorized_clients)?;
@@ -155,6 +157,7 @@ impl HiddenNode {
             let run = async { tokio::join!(keeper.keep_gateways(), publisher.keep_published()) };
             service.stop.run_until_cancelled(run).await;
             node.finish_service(&service, keeper, publisher).await;
+            drop(owner);
         });
         Ok(Service { state })
     }

@@ -295,6 +295,8 @@ fn bootstrapped_clients_publish_and_reach_a_service() {
             authorized_clients: None,
         });
         let service = service.unwrap();
+        // The service keeps its client running.
+        drop(host);
         service.wait_until_published().await;
         let (name, options) = (service.get_name().to_string(), StreamOptions::default());
         let mut stream = visitor.connect(&name, 7, &options).await.unwrap();

@@ -5,6 +5,7 @@ use std::{
     io::{BufRead, BufReader, Read, Write},
     os::unix::net::UnixStream,
     process::{Child, Command, Stdio},
+    time::Duration,
 };
 
 use finchway_client::ServiceStatus;
@@ -51,7 +52,11 @@ pub struct Session {
 
 impl Session {
     pub fn start(node: &ManifestEntry, arguments: &[&str]) -> Self {
-        let mut command = create_node_command(node, "serve", arguments);
+        let mut command = create_command_with_timeout(FINCHWAY, Duration::from_mins(15));
+        command
+            .args(["serve", "--config"])
+            .arg(&node.config)
+            .args(arguments);
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let mut line = String::new();
         let mut output = BufReader::new(process.stdout.as_mut().unwrap());

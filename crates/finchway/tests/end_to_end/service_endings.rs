@@ -42,6 +42,16 @@ fn try_open_stream(client: &ManifestEntry, destination: &str) -> Option<TcpStrea
     (read_http_head(&stream).ok()?.contains(" 200 ")).then_some(stream)
 }
 
+/// `destination` must lead to an echo server.
+fn open_streams_until_refusal(client: &ManifestEntry, destination: &str) -> Vec<TcpStream> {
+    Vec::from_iter(std::iter::from_fn(|| {
+        let mut stream = try_open_stream(client, destination)?;
+        stream.write_all(b"a").ok()?;
+        stream.read_exact(&mut [0]).ok()?;
+        Some(stream)
+    }))
+}
+
 fn check_finished_transfers_outlast_stop(stop: impl FnOnce(&ManifestEntry, Session)) {
     const UPLOAD_SIZE: usize = 1_000_000;
     const REPLY_SIZE: usize = 10_000;
@@ -164,30 +174,79 @@ fn accepted_message_outlasts_an_outage_of_the_service() {
     }
 }
 
+/// A private service that admits a key of the visitor, and another key.
+struct PrivateService {
+    server: SocketAddr,
+    visitor_key: String,
+    other_key: String,
+    destination: String,
+}
+
+impl PrivateService {
+    fn start(visitor: &ManifestEntry, host: &ManifestEntry) -> Self {
+        let [visitor_key, other_key] = ["visitor", "other"].map(|name| {
+            let key = create_node_command(visitor, "service-key", &[name]).read_text();
+            key.trim().to_owned()
+        });
+        let mut service = Self {
+            server: start_echo_server(),
+            visitor_key,
+            other_key,
+            destination: String::new(),
+        };
+        service.authorize_keys(host, &[&service.visitor_key, &service.other_key]);
+        let hostname = wait_until_published(host);
+        let arguments = ["visitor", "--use-for", &hostname, "--allow-any-program"];
+        create_node_command(visitor, "service-key", &arguments).read_output();
+        service.destination = format!("{hostname}:80");
+        service
+    }
+
+    fn authorize_keys(&self, host: &ManifestEntry, keys: &[&String]) {
+        let entry = format!(
+            "name = 'home', ports = {{ 80 = '{}' }}, authorized_clients = {keys:?}",
+            self.server
+        );
+        reload_config(host, &format!("services = [{{ {entry} }}]"), 0);
+    }
+}
+
 #[test]
 fn visitor_whose_key_is_revoked_during_its_outage_gets_a_reset() {
-    let (testnet, server) = (start_network(), start_echo_server());
+    let testnet = start_network();
     let (visitor, host) = (&testnet.manifest.clients[0], &testnet.manifest.clients[1]);
-    let [revoked_key, other_key] = ["revoked", "other"].map(|name| {
-        let key = create_node_command(visitor, "service-key", &[name]).read_text();
-        key.trim().to_owned()
-    });
-    let authorize_keys = |keys: &[&String]| {
-        let entry =
-            format!("name = 'home', ports = {{ 80 = '{server}' }}, authorized_clients = {keys:?}");
-        reload_config(host, &format!("services = [{{ {entry} }}]"), 0);
-    };
-    authorize_keys(&[&revoked_key, &other_key]);
-    let hostname = wait_until_published(host);
-    let arguments = ["revoked", "--use-for", &hostname, "--allow-any-program"];
-    create_node_command(visitor, "service-key", &arguments).read_output();
-    let stream = testnet.open_stream(format!("{hostname}:80"));
+    let service = PrivateService::start(visitor, host);
+    let stream = testnet.open_stream(&service.destination);
     assert_echoes(&stream, b"message");
 
     start_visitor_outage(visitor, host);
-    authorize_keys(&[&other_key]);
+    service.authorize_keys(host, &[&service.other_key]);
     send_signal(visitor.pid, Signal::CONT);
     assert_eq!(read_until_end(&stream).1, RESET);
+}
+
+#[test]
+fn remaining_key_reaches_a_service_while_that_replaces_its_gateways() {
+    let testnet = start_network();
+    let (visitor, host) = (&testnet.manifest.clients[0], &testnet.manifest.clients[1]);
+    let service = PrivateService::start(visitor, host);
+    // The new listening circuits and uploads then take seconds.
+    reload_config(host, "bandwidth_rate = '100 kbit/s'", 0);
+    service.authorize_keys(host, &[&service.visitor_key]);
+    assert_echoes(&testnet.open_stream(&service.destination), b"message");
+}
+
+#[test]
+fn visitors_of_a_service_leave_descriptors_for_its_hosts_proxy() {
+    let testnet = start_network();
+    let (host, visitor) = (&testnet.manifest.clients[0], &testnet.manifest.clients[1]);
+    let process = restart_under(&["prlimit", "--nofile=100"], "client", host);
+    // Unlike a public service, a private one gives a single circuit all of its streams.
+    let service = PrivateService::start(visitor, host);
+    let streams = open_streams_until_refusal(visitor, &service.destination);
+    assert!(streams.len() > 20, "{} streams", streams.len());
+    assert!(!process.read_log().contains("Too many open files"));
+    assert_echoes(&testnet.open_stream(service.server), b"message");
 }
 
 #[test]
@@ -209,15 +268,7 @@ fn refusal_of_one_visitor_ends_no_stream_of_an_offline_one() {
     start_visitor_outage(offline_visitor, host);
     thread::sleep(RESUME_WINDOW + Duration::from_secs(1));
 
-    let open_stream = || {
-        let mut stream = try_open_stream(greedy_visitor, &services[0].1)?;
-        (stream
-            .write_all(b"a")
-            .and_then(|()| stream.read_exact(&mut [0])))
-        .ok()?;
-        Some(stream)
-    };
-    assert!(Vec::from_iter(std::iter::from_fn(open_stream)).len() > 8);
+    assert!(open_streams_until_refusal(greedy_visitor, &services[0].1).len() > 8);
     send_signal(offline_visitor.pid, Signal::CONT);
     streams
         .iter()

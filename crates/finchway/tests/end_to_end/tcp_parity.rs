@@ -15,63 +15,95 @@ use self::{
     peer::open_peers,
     row::{LONG_PAUSE, list_rows},
 };
-use crate::support::*;
+use crate::{service_commands::Session, support::*};
 
 #[test]
 #[ignore = "slow: run by .ci/run"]
 fn without_a_fault() {
-    run_table(|_| {});
+    run_table(FarEnds::ExitsAndEndpoint, |_| {});
 }
 
 #[test]
 #[ignore = "slow: run by .ci/run"]
 fn with_relay_faults() {
-    run_table(|testnet| {
-        // Each guard and middle is paused until it is abandoned, and then killed.
-        let names = (0..3).flat_map(|index| [format!("middle{index}"), format!("guard{index}")]);
-        Vec::from_iter(names.map(|name| {
-            let relay = testnet.get_node(&name);
-            send_signal(relay.pid, Signal::STOP);
-            thread::sleep(Duration::from_secs(8));
-            let process = restart_under(&[], "relay", relay);
-            thread::sleep(Duration::from_secs(8));
-            process
-        }))
-    });
+    run_table(FarEnds::ExitsAndEndpoint, restart_relays);
 }
 
 #[test]
 #[ignore = "slow: run by .ci/run"]
 fn with_an_outage_of_the_client() {
-    run_table(|testnet| {
-        // These are all the nodes that a client contacts.
-        let is_contacted = |name: &str| name.starts_with("guard") || name.starts_with("authority");
-        let nodes = Vec::from_iter(testnet.list_nodes().filter(|node| is_contacted(&node.name)));
-        assert_eq!(nodes.len(), 4);
-        nodes
-            .iter()
-            .for_each(|node| send_signal(node.pid, Signal::STOP));
-        thread::sleep(Duration::from_secs(100));
-        nodes
-            .iter()
-            .for_each(|node| send_signal(node.pid, Signal::CONT));
-    });
+    run_table(FarEnds::ExitsAndEndpoint, pause_contacted_nodes);
+}
+
+#[test]
+#[ignore = "slow: run by .ci/run"]
+fn with_a_hidden_service_and_relay_faults() {
+    run_table(FarEnds::HiddenService, restart_relays);
+}
+
+#[test]
+#[ignore = "slow: run by .ci/run"]
+fn with_an_outage_of_a_hidden_service_and_its_visitor() {
+    run_table(FarEnds::HiddenService, pause_contacted_nodes);
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum FarEnds {
+    ExitsAndEndpoint,
+    HiddenService,
+}
+
+/// Each guard and middle is paused until it is abandoned, and then killed.
+fn restart_relays(testnet: &Testnet) -> Vec<BackgroundProcess> {
+    let names = (0..3).flat_map(|index| [format!("middle{index}"), format!("guard{index}")]);
+    Vec::from_iter(names.map(|name| {
+        let relay = testnet.get_node(&name);
+        send_signal(relay.pid, Signal::STOP);
+        thread::sleep(Duration::from_secs(8));
+        let process = restart_under(&[], "relay", relay);
+        thread::sleep(Duration::from_secs(8));
+        process
+    }))
+}
+
+fn pause_contacted_nodes(testnet: &Testnet) {
+    // These are all the nodes that a client contacts.
+    let is_contacted = |name: &str| name.starts_with("guard") || name.starts_with("authority");
+    let nodes = Vec::from_iter(testnet.list_nodes().filter(|node| is_contacted(&node.name)));
+    assert_eq!(nodes.len(), 4);
+    nodes
+        .iter()
+        .for_each(|node| send_signal(node.pid, Signal::STOP));
+    thread::sleep(Duration::from_secs(100));
+    nodes
+        .iter()
+        .for_each(|node| send_signal(node.pid, Signal::CONT));
 }
 
 /// `apply_faults` starts when some rows are in mid-transfer and others have yet to send. Its result
 /// lives until the rows have ended.
-fn run_table<T>(apply_faults: impl FnOnce(&Testnet) -> T) {
+fn run_table<T>(far_ends: FarEnds, apply_faults: impl FnOnce(&Testnet) -> T) {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
     setrlimit(Resource::Nofile, limit).unwrap();
     let runtime = Runtime::new().unwrap();
     let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
-    let endpoint = format!("--endpoint=service={}", listener.local_addr().unwrap());
-    let testnet = Testnet::start(&[&endpoint]);
+    let (address, mut rows) = (listener.local_addr().unwrap(), list_rows());
+    let testnet = Testnet::start(&[&match far_ends {
+        FarEnds::ExitsAndEndpoint => format!("--endpoint=service={address}"),
+        FarEnds::HiddenService => "--clients=2".to_owned(),
+    }]);
+    let service = (far_ends == FarEnds::HiddenService).then(|| {
+        rows.retain(|row| row.has_endpoint);
+        let mapping = format!("{}={address}", address.port());
+        Session::start(&testnet.manifest.clients[1], &["--public", &mapping])
+    });
+    let name = (service.as_ref()).map_or("service.finch", |service| &service.hostname);
 
-    let rows = Vec::from_iter(list_rows().into_iter().map(|row| {
-        let peers = runtime
-            .block_on(async { timeout(TIMEOUT, open_peers(&testnet, &listener, &row)).await });
+    let rows = Vec::from_iter(rows.into_iter().map(|row| {
+        let peers = runtime.block_on(async {
+            timeout(TIMEOUT, open_peers(&testnet, &listener, name, &row)).await
+        });
         (row, peers.expect("a stream opens in time"))
     }));
     let mut tasks = JoinSet::new();

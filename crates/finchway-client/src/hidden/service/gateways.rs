@@ -40,6 +40,8 @@ const REPLACEMENT_DELAY: Duration = Duration::from_mins(10);
 pub const RESERVE_GUARD_DELAY: Duration = Duration::from_hours(1);
 /// How long a change of the entries waits for new gateways that have neither answered nor failed.
 const SETTLING_TIMEOUT: Duration = Duration::from_secs(3);
+/// After a revocation, the former gateways serve the other clients until the stores name the new ones, or for this long.
+const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 const ROUTES_PER_GROUP: usize = ROUTE_COUNT / GROUP_COUNT;
 
@@ -64,6 +66,8 @@ pub struct GatewayKeeper {
     state: Arc<ServiceState>,
     layers: ServiceLayers,
     slots: [Option<Slot>; ROUTE_COUNT],
+    /// Each with the time of the revocation that has replaced it.
+    retired_slots: Vec<(Slot, Instant)>,
     guards_down_since: Option<Instant>,
     health_changed: Arc<Notify>,
 }
@@ -78,6 +82,7 @@ impl GatewayKeeper {
             state: state.clone(),
             layers: layers.unwrap_or_default(),
             slots: Default::default(),
+            retired_slots: Vec::new(),
             guards_down_since: None,
             health_changed: Arc::default(),
         }
@@ -137,8 +142,16 @@ impl GatewayKeeper {
         });
         if has_revocation {
             self.layers.gateways.expire_members();
-            self.slots = Default::default();
+            let slots = std::mem::take(&mut self.slots).into_iter().flatten();
+            (self.retired_slots).extend(slots.map(|slot| (slot, Instant::now())));
         }
+        let published_entries = self.state.publication.borrow().entries.clone();
+        self.retired_slots.retain(|(slot, time)| {
+            let route = (slot.listeners.as_ref()).map(|set| list_identities(&set.get_route()));
+            published_entries.contains(&slot.entry)
+                && time.elapsed() < RETIREMENT_TIMEOUT
+                && route.is_some_and(|route| !self.node.has_banned_relay(&route))
+        });
         self.layers.authorized_clients = clients;
     }
 

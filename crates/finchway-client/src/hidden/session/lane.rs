@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::{CircuitId, Clock, FAILURE_MEMORY, Task, instance::Instance};
 use crate::{
+    backoff::add_jitter,
     driver::CircuitLabel,
     hidden::{client_routes::SECRET_HOP_COUNT, compute_build_delay, compute_retry_delay},
 };
@@ -222,8 +223,10 @@ impl Lane {
         let joined_circuit = circuit.filter(|circuit| circuit.handle.is_some());
         let age = joined_circuit.map(|circuit| now - circuit.start_time);
         if age.is_some_and(|age| age >= MIN_USEFUL_AGE) {
-            (self.improvement_count, self.rejected_standby_count) = (0, 0);
-            self.standby_retry_time = now;
+            // At a full service, the resumes after this fault come before a standby that it would reject.
+            let is_service_full = std::mem::take(&mut self.rejected_standby_count) > 1;
+            self.standby_retry_time = now + add_jitter(MIN_USEFUL_AGE) * u32::from(is_service_full);
+            self.improvement_count = 0;
             return self.reset_backoff(now);
         }
         self.record_failure(now);

@@ -29,6 +29,7 @@ pub struct SessionStream {
     pub is_blocked: bool,
     /// `Some` from a rejection as busy until the stream opens: the earliest time for its next attempt.
     pub retry_time: Option<Instant>,
+    first_rejection_time: Option<Instant>,
     /// The fetches since the request that have found no new gateway, without the provisional ones.
     pub futile_fetch_count: u32,
 }
@@ -43,6 +44,7 @@ impl SessionStream {
             is_bulk: false,
             is_blocked: false,
             retry_time: None,
+            first_rejection_time: None,
             futile_fetch_count: 0,
         }
     }
@@ -83,7 +85,7 @@ impl Session {
                 (stream.retry_time, self.fetch_count) = (None, 0);
             }
             StreamEvent::OpenFailed(ResetReason::Busy)
-                if time - lifecycle.get_start_time() < OPEN_TIMEOUT =>
+                if now - *stream.first_rejection_time.get_or_insert(now) < OPEN_TIMEOUT =>
             {
                 lifecycle.detach(false, time);
                 stream.instance = None;

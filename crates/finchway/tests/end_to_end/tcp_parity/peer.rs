@@ -35,14 +35,16 @@ enum Owner {
 
 /// Returns the application and the server, after the heads of a request and, if the server is to
 /// send, of a response. Every interface carries these, so that all rows are alike.
-pub async fn open_peers(testnet: &Testnet, listener: &TcpListener, row: &Row) -> [Peer; 2] {
+/// `name` leads to `listener`.
+pub async fn open_peers(
+    testnet: &Testnet,
+    listener: &TcpListener,
+    name: &str,
+    row: &Row,
+) -> [Peer; 2] {
     let address = listener.local_addr().unwrap();
     let (host, port) = (
-        if row.has_endpoint {
-            "service.finch"
-        } else {
-            "127.0.0.1"
-        },
+        if row.has_endpoint { name } else { "127.0.0.1" },
         address.port(),
     );
     let proxy = testnet.get_proxy_address();

@@ -58,6 +58,7 @@ pub enum Reading {
 pub struct Row {
     index: usize,
     pub interface: Interface,
+    /// The far end is an endpoint or a hidden service, and not an exit.
     pub has_endpoint: bool,
     pub is_upload: bool,
     ending: Ending,
