@@ -6,7 +6,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use socket2::{SockFilter, Socket};
 
 /// The classic BPF instruction `ret #0`, which drops every packet that arrives at the socket.
-const RETURN_ZERO: SockFilter = SockFilter::new(0x06, 0, 0, 0);
+pub const RETURN_ZERO: SockFilter = SockFilter::new(0x06, 0, 0, 0);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum CutDirection {

@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{ErrorKind, Write},
-    net::TcpStream,
+    net::{TcpListener, TcpStream},
     os::unix::fs::symlink,
     path::PathBuf,
     process::Command,
@@ -14,6 +14,7 @@ use std::{
 use finchway_metrics::{fetch_metrics, is_ready};
 use finchway_testnet::up::ManifestEntry;
 use rustix::process::Signal;
+use socket2::SockRef;
 
 use super::{create_upgrade_command, upgrade_node};
 use crate::support::*;
@@ -364,19 +365,31 @@ fn concurrent_commands_all_succeed() {
     });
 }
 
-/// The delay lets the quota's timer run between the upgrade's start and `execve`.
+/// The upgrade waits for a connecting stream, and the quota's timer runs meanwhile.
 #[test]
 fn upgrade_is_not_charged_as_a_crash() {
-    let exit = TracedExit::start(
-        "monthly_quota = '1 TB'\nworker_threads = 2",
-        "-f --seccomp-bpf -e signal=none -e trace=memfd_create -e inject=memfd_create:delay_enter=300ms",
+    let testnet = Testnet::start_minimal();
+    let exit = testnet.get_node("exit0");
+    reload_config(exit, "monthly_quota = '1 TB'", 0);
+    assert_echoes(
+        &testnet.open_stream(start_echo_server()),
+        &PAYLOAD[..1_000_000],
     );
-    assert_echoes(&exit.stream, &PAYLOAD[..1_000_000]);
+    let silent_listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    SockRef::from(&silent_listener)
+        .attach_filter(&[RETURN_ZERO])
+        .unwrap();
+    let address = silent_listener.local_addr().unwrap();
     for _ in 0..3 {
-        upgrade_node(exit.get_node());
-        let metrics = fetch_metrics(exit.get_node().metrics_address).unwrap();
+        let mut stream = testnet.connect_to_proxy();
+        write!(stream, "CONNECT {address} HTTP/1.1\r\n\r\n").unwrap();
+        wait_until("the exit connects", || {
+            !run_script(&format!("ss -Htn state syn-sent dst {address}")).is_empty()
+        });
+        upgrade_node(exit);
+        let metrics = fetch_metrics(exit.metrics_address).unwrap();
         let used_bytes = metrics.sum_samples("finchway_quota_used_bytes");
-        assert!((4e6..9e8).contains(&used_bytes), "{used_bytes}");
+        assert!((2e6..9e8).contains(&used_bytes), "{used_bytes}");
     }
 }
 
