@@ -176,14 +176,7 @@ fn wildcard_relay_is_listed_at_its_ipv4_address_again_after_an_outage_of_ipv4() 
         let [authority, relay] = ["authority0", "middle0"].map(|name| testnet.get_node(name));
         let [authority_port, port] = [authority, relay].map(|node| node.address.unwrap().port());
         let addresses = ["127.0.0.9", "[::1]"].map(|host| format!("{host}:{authority_port}"));
-        let first_address = authority.address.unwrap();
-        edit_config(
-            authority,
-            &format!(
-                "listen = ['{first_address}', '{}', '{}']",
-                addresses[0], addresses[1]
-            ),
-        );
+        edit_config(authority, &format!("listen = '[::]:{authority_port}'"));
         let _authority = restart_under(&[], "directory", authority);
         let entries = addresses.map(|address| {
             format!(
