@@ -744,3 +744,32 @@ fn complete_download_ends_cleanly_although_a_blocked_upload_that_has_ended_is_lo
     assert_eq!(process.wait().unwrap().code(), Some(1));
     assert_eq!(read_until_end(&application), (Vec::new(), Ok(())));
 }
+
+#[test]
+fn unknown_socks_reply_is_exit_status_1() {
+    let proxy = start_tcp_server(|mut socket| {
+        for reply in [&[5, 0][..], &[5, 0xf0, 0, 1, 0, 0, 0, 0, 0, 0]] {
+            assert_ne!(socket.read(&mut [0; 512]).unwrap(), 0);
+            socket.write_all(reply).unwrap();
+        }
+    });
+    let mut command = create_command(FINCHWAY);
+    command.args(["connect", "--socks", &proxy.to_string(), "a.test", "80"]);
+    assert_contains(&command.read_error(1), "unknown SOCKS5 reply 0xf0");
+}
+
+#[test]
+fn destination_that_never_reads_is_reset_after_the_program_has_left() {
+    let testnet = Testnet::start_minimal();
+    let Connection {
+        mut process,
+        mut application,
+        mut destination,
+    } = open_connection(&testnet);
+    // Fills every buffer on the way.
+    (application.set_write_timeout(Some(Duration::from_secs(1)))).unwrap();
+    while application.write_all(&PAYLOAD).is_ok() {}
+    drop(application);
+    thread::spawn(move || while destination.write_all(&PAYLOAD).is_ok() {});
+    assert_eq!(process.wait().unwrap().code(), Some(1));
+}
