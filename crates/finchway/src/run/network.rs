@@ -43,13 +43,18 @@ pub struct NamespaceSockets {
 pub fn create_network() -> Result<NamespaceSockets> {
     unshare(CloneFlags::CLONE_NEWNET)
         .context("cannot create a network namespace; check the sysctl user.max_net_namespaces")?;
+    configure_namespace()
+}
+
+fn configure_namespace() -> Result<NamespaceSockets> {
     enable_interface().context("cannot enable the loopback interface")?;
     let (mut listeners, mut datagram_sockets) = (Vec::new(), Vec::new());
     for own_address in OWN_ADDRESSES {
         match add_address_and_route(own_address) {
-            // The kernel has no IPv6. Names work without it.
+            // The kernel has no IPv6, or disables it in new namespaces. Names work without it.
             Err(error)
-                if own_address.is_ipv6() && error.raw_os_error() == Some(libc::EOPNOTSUPP) =>
+                if own_address.is_ipv6()
+                    && matches!(error.raw_os_error(), Some(libc::EOPNOTSUPP | libc::EACCES)) =>
             {
                 continue;
             }
@@ -96,7 +101,8 @@ fn enable_interface() -> io::Result<()> {
     )
 }
 
-/// As `ip address add ADDRESS dev lo nodad` and `ip route add local default dev lo src ADDRESS`.
+/// As `ip address add ADDRESS dev lo nodad preferred_lft LIFETIME` and
+/// `ip route add local default dev lo src ADDRESS`.
 fn add_address_and_route(address: IpAddr) -> io::Result<()> {
     let (octets, index) = (get_octets(address), INTERFACE_INDEX.to_ne_bytes());
     let family = if address.is_ipv4() {
@@ -104,6 +110,11 @@ fn add_address_and_route(address: IpAddr) -> io::Result<()> {
     } else {
         libc::AF_INET6
     } as u8;
+    // Resolvers prefer a name's IPv4 address if the IPv6 source is deprecated (RFC 6724, rule 3). Either
+    // leads to any server, but a program that believes to use IPv6 cannot use FTP's PASV.
+    let preferred_lifetime = if address.is_ipv4() { u32::MAX } else { 0 };
+    // struct ifa_cacheinfo: the preferred and the valid lifetime, and two timestamps.
+    let lifetimes = [preferred_lifetime, u32::MAX, 0, 0].map(u32::to_ne_bytes);
     let address_parts = [
         // struct ifaddrmsg: the family, prefix length, flags, scope and index.
         vec![
@@ -114,6 +125,7 @@ fn add_address_and_route(address: IpAddr) -> io::Result<()> {
         ],
         index.into(),
         encode_attribute(libc::IFA_LOCAL, &octets),
+        encode_attribute(libc::IFA_CACHEINFO, &lifetimes.concat()),
     ];
     let route_parts = [
         // struct rtmsg: the family, two prefix lengths, TOS, table, protocol, scope, type and flags.
@@ -155,4 +167,21 @@ fn bind_listener(own_address: IpAddr) -> io::Result<TcpListener> {
     socket.bind(&address.into())?;
     socket.listen(finchway_transport::listener::BACKLOG as i32)?;
     Ok(socket.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn namespace_with_disabled_ipv6_gets_an_ipv4_network() {
+        let test = || {
+            let disable_ipv6 = || std::fs::write("/proc/sys/net/ipv6/conf/all/disable_ipv6", "1");
+            if unshare(CloneFlags::CLONE_NEWNET).is_err() || disable_ipv6().is_err() {
+                return eprintln!("skipped: this test needs root");
+            }
+            assert_eq!(configure_namespace().unwrap().listeners.len(), 1);
+        };
+        std::thread::spawn(test).join().unwrap();
+    }
 }
