@@ -95,9 +95,9 @@ pub enum Command {
     Connect(ConnectArguments),
     /// Run a program whose only network is a running client
     ///
-    /// The program needs no proxy settings, and this command no root. Its TCP connections and name
-    /// lookups go through Finchway, on circuits of their own, and everything else fails. The exit
-    /// status is the program's, or 128 plus the number of the signal that ended it.
+    /// The program needs no proxy settings, and this command no root. Its TCP connections, UDP and
+    /// name lookups go through Finchway, on circuits of their own, and everything else fails. The
+    /// exit status is the program's. A signal that ends the program ends this command too.
     Run(RunArguments),
     /// Publish a hidden service through a running client
     ///

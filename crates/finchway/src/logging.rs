@@ -49,7 +49,7 @@ pub fn initialize_logging(level: LevelFilter) {
         .init();
 }
 
-/// Moves the writes to a thread. Only daemons do so, since other commands must stay single-threaded.
+/// Moves the writes to a thread. A command that enters a user namespace must do that first.
 pub fn start_log_thread() -> io::Result<()> {
     let (sender, receiver) = mpsc::sync_channel::<Vec<u8>>(MAX_QUEUED_LINES);
     thread::Builder::new()
@@ -90,7 +90,7 @@ static IS_JOURNAL: LazyLock<bool> = LazyLock::new(|| {
     })
 });
 
-fn write_line(level: Level, text: &str) {
+pub fn write_line(level: Level, text: &str) {
     // The syslog priorities of sd-daemon(3).
     let prefix = match level {
         _ if !*IS_JOURNAL => "",

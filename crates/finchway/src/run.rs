@@ -8,6 +8,7 @@
 mod client_channel;
 mod datagram_sockets;
 mod datagrams;
+mod failure_log;
 mod firewall;
 mod mounts;
 mod netlink;
@@ -15,15 +16,16 @@ mod network;
 mod program;
 mod replacements;
 mod resolver;
+mod signals;
 mod socket_access;
 
 use std::{
     ffi::OsString,
     io,
     net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream},
-    os::fd::OwnedFd,
+    os::{fd::OwnedFd, unix::process::ExitStatusExt},
     path::PathBuf,
-    process::ExitCode,
+    process::{ExitCode, ExitStatus},
     sync::Arc,
     time::Duration,
 };
@@ -31,22 +33,22 @@ use std::{
 use anyhow::{Context, Result};
 use clap::{Args, ValueHint};
 use finchway_client::{NameAccess, canonicalize_host};
+use finchway_directory::hidden::ServiceName;
 use finchway_proxy::{Handover, HandoverKind};
 use finchway_transport::{datagram::MAX_DATAGRAM_BYTES, listener::register_descriptor};
 use parking_lot::Mutex;
-use socket2::SockRef;
+use socket2::{SockFilter, SockRef};
 use tokio::{io::unix::AsyncFd, runtime, time};
 
 use self::{
     client_channel::ClientChannel,
     datagram_sockets::DatagramSockets,
     datagrams::FlowTable,
-    program::Program,
     replacements::Replacements,
     resolver::{NameTable, serve_queries},
     socket_access::SocketGuard,
 };
-use crate::status::ClientSelector;
+use crate::{logging, process::raise_descriptor_limit, status::ClientSelector};
 
 /// How long the exit waits for pending opens, to report their failures. A program that has succeeded
 /// may have sent data without awaiting an answer. One that has failed may have been interrupted.
@@ -55,6 +57,9 @@ const REPORT_TIMEOUT_AFTER_FAILURE: Duration = Duration::from_millis(200);
 
 /// After the program's exit. Only a paused client with hundreds of waiting connections takes this long.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// As in a shell.
+const SIGNAL_STATUS_OFFSET: i32 = 128;
 
 #[derive(Debug, Args)]
 pub struct RunArguments {
@@ -94,10 +99,13 @@ pub fn run_program(arguments: RunArguments) -> Result<ExitCode> {
     let (replacements, allowed_sockets) =
         mounts::hide_host_files(&data_directory, &arguments.allow_socket)?;
     let socket_guard = SocketGuard::prepare(allowed_sockets, arguments.allow_mounts)?;
-    let (program, sockets) = Program::start(arguments.command, || {
+    let (signals, inherited_signals) = signals::block_signals()?;
+    let (program, sockets) = program::start_program(arguments.command, inherited_signals, || {
         let sockets = network::create_network()?;
         socket_guard.restrict_thread().map(|()| sockets)
     })?;
+    logging::start_log_thread()?;
+    raise_descriptor_limit();
     let names = Mutex::default();
     let mut forwarder = Forwarder {
         listeners: (sockets.listeners.into_iter().map(register_descriptor))
@@ -118,20 +126,27 @@ pub fn run_program(arguments: RunArguments) -> Result<ExitCode> {
         pending_handover: None,
     };
     // An error ends this process, and so the program.
-    runtime.block_on(async {
+    let exit_status = runtime.block_on(async {
         let exit_status = tokio::select! {
-            result = forwarder.forward_until_exit(program) => result?,
+            result = forwarder.forward_until_exit(signals::wait_for_exit(program, signals)) => result?,
             Err(error) = serve_queries(sockets.resolver, &names, &replacements) => Err(error)?,
             Err(error) = serve_queries(sockets.default_resolver, &names, &replacements) => Err(error)?,
             Err(error) = replacements.follow_host_changes() => Err(error)?,
         };
-        let report_timeout = match exit_status {
-            0 => REPORT_TIMEOUT_AFTER_SUCCESS,
-            _ => REPORT_TIMEOUT_AFTER_FAILURE,
+        let report_timeout = match exit_status.success() {
+            true => REPORT_TIMEOUT_AFTER_SUCCESS,
+            false => REPORT_TIMEOUT_AFTER_FAILURE,
         };
         let _ = time::timeout(report_timeout, forwarder.client.close()).await;
-        Ok(ExitCode::from(exit_status))
-    })
+        anyhow::Ok(exit_status)
+    })?;
+    logging::flush_log();
+    signals::reraise_fatal_signal(exit_status);
+    // A real-time signal is not raised again, and the first process of a container ignores any.
+    let signal_status = (exit_status.signal()).map(|signal| SIGNAL_STATUS_OFFSET + signal);
+    Ok(ExitCode::from(
+        signal_status.or(exit_status.code()).unwrap_or(1) as u8,
+    ))
 }
 
 /// Passes the program's connections and datagrams to the client.
@@ -150,11 +165,15 @@ struct Forwarder<'a> {
 
 impl Forwarder<'_> {
     /// Returns the program's exit status once the client has all of its connections.
-    async fn forward_until_exit(&mut self, program: Program) -> Result<u8> {
+    async fn forward_until_exit(
+        &mut self,
+        exit: impl Future<Output = io::Result<ExitStatus>>,
+    ) -> Result<ExitStatus> {
         let exit_status = tokio::select! {
             Err(error) = self.forward_connections() => return Err(error),
-            result = program.wait_for_exit() => result?,
+            result = exit => result?,
         };
+        self.stop_listening()?;
         // A program can connect, write and exit before its connection is accepted.
         let result = time::timeout(HANDOVER_TIMEOUT, self.forward_waiting_connections()).await;
         result.ok().with_context(|| {
@@ -162,6 +181,14 @@ impl Forwarder<'_> {
         })??;
         self.flows.close_flows().await;
         Ok(exit_status)
+    }
+
+    /// Keeps what the listeners have queued, but lets no process that is left behind add to it.
+    fn stop_listening(&self) -> io::Result<()> {
+        let drop_packet = [SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)];
+        (self.listeners.iter())
+            .chain(self.datagram_listeners.iter().map(|(listener, _)| listener))
+            .try_for_each(|listener| SockRef::from(listener).attach_filter(&drop_packet))
     }
 
     /// Cancel-safe.
@@ -263,10 +290,11 @@ impl Forwarder<'_> {
             ));
             return None;
         };
-        let name_access = match self.private_names.contains(&host) {
-            true => NameAccess::Private,
-            false => NameAccess::Public,
-        };
+        let name_access =
+            match (self.private_names.iter()).any(|name| is_covered_by_name(&host, name)) {
+                true => NameAccess::Private,
+                false => NameAccess::Public,
+            };
         Some(Handover {
             kind,
             host,
@@ -276,7 +304,44 @@ impl Forwarder<'_> {
     }
 }
 
+/// A service is the same under each subdomain, and under its alias in `.onion`.
+fn is_covered_by_name(host: &str, allowed_name: &str) -> bool {
+    let alias = host
+        .strip_suffix(".onion")
+        .map(|labels| format!("{labels}.finch"));
+    let parse_service = |host| ServiceName::parse_host(host)?.ok();
+    let service = parse_service(alias.as_deref().unwrap_or(host));
+    host == allowed_name || (service.is_some() && service == parse_service(allowed_name))
+}
+
 /// Discovery protocols such as mDNS address the local network, which no exit should learn of.
 fn is_routable(address: IpAddr) -> bool {
     !address.is_multicast() && address != Ipv4Addr::BROADCAST
+}
+
+#[cfg(test)]
+mod tests {
+    use finchway_client::ServiceKey;
+
+    use super::*;
+
+    #[test]
+    fn allowed_service_covers_its_subdomains_and_nothing_else() {
+        let [name, other_name] = [(); 2].map(|()| ServiceKey::generate().get_name().to_string());
+        for host in [
+            name.clone(),
+            format!("a.www.{name}"),
+            name.replace(".finch", ".onion"),
+        ] {
+            assert!(is_covered_by_name(&host, &name), "{host}");
+        }
+        for host in [
+            format!("{name}.{other_name}"),
+            format!("{name}.example"),
+            format!("a{name}"),
+        ] {
+            assert!(!is_covered_by_name(&host, &name), "{host}");
+        }
+        assert!(!is_covered_by_name("www.home.finch", "home.finch"));
+    }
 }

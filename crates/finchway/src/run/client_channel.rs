@@ -1,9 +1,8 @@
 //! The connection to the client, and the failures that it reports.
 
 use std::{
-    collections::HashSet,
     future::pending,
-    io::{self, Write},
+    io,
     os::{
         fd::{AsFd, OwnedFd},
         unix::fs::MetadataExt,
@@ -15,8 +14,7 @@ use anyhow::{Result, anyhow};
 use finchway_proxy::{Handover, HandoverAddress, HandoverConnection};
 use rustix::process::geteuid;
 
-/// Each failure is printed once, until this many different ones have been printed.
-const MAX_REMEMBERED_FAILURES: usize = 1024;
+use super::failure_log::FailureLog;
 
 /// How a user namespace shows the users that it does not map.
 const OVERFLOW_USER_ID: u32 = 65534;
@@ -27,7 +25,7 @@ pub struct ClientChannel {
     trusted_user_ids: Vec<u32>,
     /// `None` from the client's exit until the next handover to a new one.
     connection: Option<HandoverConnection>,
-    printed_failures: HashSet<String>,
+    failure_log: FailureLog,
 }
 
 impl ClientChannel {
@@ -42,7 +40,7 @@ impl ClientChannel {
                 address,
                 trusted_user_ids,
                 connection: Some(connection),
-                printed_failures: HashSet::new(),
+                failure_log: FailureLog::default(),
             })
         };
         connect().map_err(|cause| match cause.kind() {
@@ -81,20 +79,14 @@ impl ClientChannel {
         };
         let failure = connection.receive_failure().await.unwrap_or_else(|| {
             self.connection = None;
-            self.printed_failures.clear();
+            self.failure_log = FailureLog::default();
             "the client has stopped, or has reached its file descriptor limit".to_owned()
         });
         self.report_failure(failure);
     }
 
     pub fn report_failure(&mut self, failure: String) {
-        if self.printed_failures.len() == MAX_REMEMBERED_FAILURES {
-            self.printed_failures.clear();
-        }
-        let line = format!("finchway: {failure}\n");
-        if self.printed_failures.insert(failure) && tracing::enabled!(tracing::Level::WARN) {
-            let _ = io::stderr().write_all(line.as_bytes());
-        }
+        self.failure_log.report_failure(failure);
     }
 
     /// Prints the failures of the streams that are still opening. Open streams continue.

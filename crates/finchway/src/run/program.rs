@@ -1,14 +1,11 @@
-//! The program's process: its namespaces, privileges, signals and exit status.
+//! The program's process: its namespaces and privileges.
 
 use std::{
     env,
     ffi::OsString,
     fs, io,
-    os::fd::{AsFd, RawFd},
-    os::unix::{
-        fs::FileTypeExt,
-        process::{CommandExt, ExitStatusExt},
-    },
+    os::fd::RawFd,
+    os::unix::{fs::FileTypeExt, process::CommandExt},
     path::Path,
     process::{Child, Command},
     sync::mpsc,
@@ -16,15 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use finchway_transport::listener::register_descriptor;
-use nix::{
-    sched::{CloneFlags, unshare},
-    sys::{
-        signal::{SigSet, SigmaskHow, Signal, kill},
-        signalfd::{SfdFlags, SignalFd},
-    },
-    unistd::Pid,
-};
+use nix::sched::{CloneFlags, unshare};
 use rustix::{
     process::{getegid, geteuid, getpid, getppid, set_parent_process_death_signal},
     thread::{CapabilitySet, capabilities, disable_transparent_huge_pages, set_capabilities},
@@ -33,20 +22,12 @@ use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule,
 };
-use tokio::io::Interest;
+
+use super::signals::InheritedSignals;
 
 /// With these, a process can create the other namespaces without a user namespace, and leave them.
 const NAMESPACE_CAPABILITIES: CapabilitySet =
     CapabilitySet::SYS_ADMIN.union(CapabilitySet::NET_ADMIN);
-
-const FORWARDED_SIGNALS: [Signal; 6] = [
-    Signal::SIGHUP,
-    Signal::SIGINT,
-    Signal::SIGQUIT,
-    Signal::SIGTERM,
-    Signal::SIGUSR1,
-    Signal::SIGUSR2,
-];
 
 /// Proxies are unreachable inside.
 const REMOVED_VARIABLES: [&str; 5] = [
@@ -56,14 +37,6 @@ const REMOVED_VARIABLES: [&str; 5] = [
     "https_proxy",
     "rsync_proxy",
 ];
-
-/// As in a shell.
-const SIGNAL_STATUS_OFFSET: i32 = 128;
-
-pub struct Program {
-    child: Child,
-    signals: SignalFd,
-}
 
 /// A socket keeps its network namespace. Files and pipes stay open, as for `<(...)` in a shell.
 /// Call it before anything else is opened.
@@ -115,57 +88,28 @@ fn enter_user_namespace() -> io::Result<()> {
     fs::write("/proc/self/uid_map", format!("{user_id} {user_id} 1"))
 }
 
-impl Program {
-    /// Calls `prepare` on a new thread, whose namespaces and restrictions the program then inherits.
-    pub fn start<T: Send + 'static>(
-        arguments: Vec<OsString>,
-        prepare: impl FnOnce() -> Result<T> + Send + 'static,
-    ) -> Result<(Self, T)> {
-        let signal_set = SigSet::from_iter(FORWARDED_SIGNALS.into_iter().chain([Signal::SIGCHLD]));
-        let original_mask = signal_set.thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
-        let signals =
-            SignalFd::with_flags(&signal_set, SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?;
-        let (sender, receiver) = mpsc::channel();
-        thread::Builder::new()
-            .name("namespace".to_owned())
-            .spawn(move || {
-                let spawn = |output| Ok((spawn_restricted(&arguments, original_mask)?, output));
-                let _ = sender.send(prepare().and_then(spawn));
-                // The end of this thread would kill the program.
-                loop {
-                    thread::park();
-                }
-            })?;
-        let (child, output) = receiver.recv()??;
-        Ok((Self { child, signals }, output))
-    }
-
-    /// Forwards signals to the program, and returns its exit status.
-    pub async fn wait_for_exit(mut self) -> io::Result<u8> {
-        let readiness = register_descriptor(self.signals.as_fd().try_clone_to_owned()?)?;
-        loop {
-            if let Some(status) = self.child.try_wait()? {
-                let signal_status = status.signal().map(|signal| SIGNAL_STATUS_OFFSET + signal);
-                return Ok(signal_status.or(status.code()).unwrap_or(1) as u8);
+/// Calls `prepare` on a new thread, whose namespaces and restrictions the program then inherits.
+pub fn start_program<T: Send + 'static>(
+    arguments: Vec<OsString>,
+    signals: InheritedSignals,
+    prepare: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<(Child, T)> {
+    let (sender, receiver) = mpsc::channel();
+    thread::Builder::new()
+        .name("namespace".to_owned())
+        .spawn(move || {
+            let spawn = |output| Ok((spawn_restricted(&arguments, signals)?, output));
+            let _ = sender.send(prepare().and_then(spawn));
+            // The end of this thread would kill the program.
+            loop {
+                thread::park();
             }
-            let read_signal = |_: &_| {
-                self.signals
-                    .read_signal()?
-                    .ok_or(io::ErrorKind::WouldBlock.into())
-            };
-            let info = readiness.async_io(Interest::READABLE, read_signal).await?;
-            let signal = Signal::try_from(info.ssi_signo as i32)?;
-            // A terminal sends its keys' signals to the program too, but a hangup only to a session's leader.
-            let is_from_keyboard = info.ssi_code == libc::SI_KERNEL && signal != Signal::SIGHUP;
-            if signal != Signal::SIGCHLD && !is_from_keyboard {
-                kill(Pid::from_raw(self.child.id() as i32), signal)?;
-            }
-        }
-    }
+        })?;
+    receiver.recv()?
 }
 
 #[allow(unsafe_code)]
-fn spawn_restricted(arguments: &[OsString], signal_mask: SigSet) -> Result<Child> {
+fn spawn_restricted(arguments: &[OsString], signals: InheritedSignals) -> Result<Child> {
     let mut command = Command::new(&arguments[0]);
     command.args(&arguments[1..]);
     for name in REMOVED_VARIABLES {
@@ -199,7 +143,7 @@ fn spawn_restricted(arguments: &[OsString], signal_mask: SigSet) -> Result<Child
         }
         // Undoes a setting that is meant for this executable's allocator.
         disable_transparent_huge_pages(false)?;
-        Ok(signal_mask.thread_set_mask()?)
+        Ok(signals.restore()?)
     };
     // SAFETY: The closure only makes system calls. It allocates nothing and takes no lock.
     unsafe { command.pre_exec(restrict_process) };

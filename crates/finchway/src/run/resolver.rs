@@ -13,7 +13,7 @@ use hickory_proto::{
 use parking_lot::Mutex;
 use tokio::net::UdpSocket;
 
-use super::replacements::Replacements;
+use super::{failure_log::FailureLog, replacements::Replacements};
 
 /// 198.18.0.0/15, which RFC 2544 reserves, and as many unique local addresses.
 const FIRST_IPV4_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
@@ -45,6 +45,7 @@ const fn compute_addresses(index: u32) -> (Ipv4Addr, Ipv6Addr) {
 pub struct NameTable {
     names: HashMap<u32, String>,
     indices: HashMap<String, u32>,
+    failure_log: FailureLog,
 }
 
 impl NameTable {
@@ -85,14 +86,15 @@ impl NameTable {
     }
 
     fn answer_query(&mut self, query: &Query) -> Result<Option<Record>, ResponseCode> {
-        if !query.query_type.is_ip_addr() || query.name.is_root() {
+        // `Name::to_ascii` would escape a label's leading hyphen.
+        let name = String::from_utf8_lossy(&Vec::from_iter(query.name.iter()).join(&b'.'))
+            .to_ascii_lowercase();
+        if !query.query_type.is_ip_addr() {
+            return self.refuse_query(query, &name).map_or(Ok(None), Err);
+        }
+        if query.name.is_root() {
             return Ok(None);
         }
-        let name = query
-            .name
-            .to_ascii()
-            .trim_end_matches('.')
-            .to_ascii_lowercase();
         let (ipv4_address, ipv6_address) =
             self.assign_addresses(name).ok_or(ResponseCode::ServFail)?;
         let data = match query.query_type {
@@ -104,6 +106,26 @@ impl NameTable {
             TTL_SECONDS,
             data,
         )))
+    }
+
+    /// For a type that exits do not look up. Returns `None` if no such record can exist.
+    fn refuse_query(&mut self, query: &Query, name: &str) -> Option<ResponseCode> {
+        let is_local_address = query.name.parse_arpa_name().is_ok_and(|network| {
+            let address = network.addr();
+            address.is_loopback() || self.find_host(address) != Some(address.to_string())
+        });
+        if is_local_address || matches!(name.rsplit('.').next(), Some("finch" | "localhost")) {
+            return None;
+        }
+        // Browsers ask for these with each name, and other programs for PTR, but need no answer.
+        let kind = query.query_type;
+        if !matches!(kind, RecordType::HTTPS | RecordType::SVCB | RecordType::PTR) {
+            self.failure_log.report_failure(format!(
+                "{}: cannot look up {kind} records; exits resolve only A and AAAA",
+                name.escape_debug()
+            ));
+        }
+        Some(ResponseCode::NotImp)
     }
 
     fn create_response(&mut self, datagram: &[u8], is_refused: bool) -> Option<Vec<u8>> {
@@ -184,6 +206,44 @@ mod tests {
                 .is_empty()
         );
         assert_eq!(names.create_response(b"invalid", false), None);
+    }
+
+    #[test]
+    fn unsupported_type_is_an_error_unless_the_record_cannot_exist() {
+        for (name, kind, expected) in [
+            ("a.example.", RecordType::MX, ResponseCode::NotImp),
+            (
+                "_imap._tcp.a.example.",
+                RecordType::SRV,
+                ResponseCode::NotImp,
+            ),
+            ("a.example.", RecordType::HTTPS, ResponseCode::NotImp),
+            (".", RecordType::NS, ResponseCode::NotImp),
+            (
+                "1.2.0.192.in-addr.arpa.",
+                RecordType::PTR,
+                ResponseCode::NotImp,
+            ),
+            (
+                "9.0.18.198.in-addr.arpa.",
+                RecordType::PTR,
+                ResponseCode::NoError,
+            ),
+            ("home.finch.", RecordType::MX, ResponseCode::NoError),
+        ] {
+            let response = query_name(&mut NameTable::default(), name, kind);
+            assert_eq!(response.metadata.response_code, expected, "{kind} {name}");
+        }
+    }
+
+    #[test]
+    fn label_with_a_leading_hyphen_stays_unescaped() {
+        let name = Name::from_labels([&b"a"[..], b"-c", b"example"]).unwrap();
+        let mut names = NameTable::default();
+        names
+            .answer_query(&Query::query(name, RecordType::A))
+            .unwrap();
+        assert!(names.indices.contains_key("a.-c.example"));
     }
 
     #[test]

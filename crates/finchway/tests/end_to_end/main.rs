@@ -32,6 +32,7 @@ mod reserve_guards;
 mod restricted_networks;
 mod run;
 mod run_isolation;
+mod run_signals;
 mod server_windows;
 mod service_commands;
 mod service_endings;

@@ -4,7 +4,10 @@ use std::{
     fs,
     io::{BufRead, BufReader, Read, Write},
     net::{TcpListener, TcpStream},
-    os::{fd::OwnedFd, unix::net::UnixListener},
+    os::{
+        fd::OwnedFd,
+        unix::{net::UnixListener, process::ExitStatusExt},
+    },
     process::{Child, ChildStdout, Command, Stdio},
 };
 
@@ -18,7 +21,7 @@ use crate::{
 
 /// Runs the following command as a user without privileges, even if the test has root. ssh needs
 /// one that `/etc/passwd` lists.
-const AS_USER: [&str; 3] = ["unshare", "--map-user=1", "--map-group=1"];
+pub const AS_USER: [&str; 3] = ["unshare", "--map-user=1", "--map-group=1"];
 
 /// The program and its arguments are still to be added.
 pub fn create_run_command(client: &ManifestEntry, options: &[&str]) -> Command {
@@ -254,6 +257,13 @@ fn private_name_needs_allow_name_and_failures_print_their_cause() {
 }
 
 #[test]
+fn name_resolves_to_ipv4_first_as_ftp_without_epsv_needs() {
+    let testnet = Testnet::start_minimal();
+    let addresses = create_script_command(&testnet, &[], "getent ahosts a.test").read_text();
+    assert!(addresses.starts_with("198.1"), "{addresses}");
+}
+
+#[test]
 fn host_sockets_and_keys_are_hidden_and_files_are_shared() {
     let testnet = Testnet::start_minimal();
     let directory = testnet.directory.path();
@@ -374,7 +384,8 @@ fn lookups_survive_a_new_resolv_conf_and_a_process_left_behind_is_refused() {
 fn exit_status_and_signals_are_the_programs_and_a_host_without_namespaces_gets_an_error() {
     let testnet = Testnet::start_minimal();
     let client = &testnet.manifest.clients[0];
-    create_script_command(&testnet, &[], "kill -KILL $$").read_error(137);
+    let status = create_script_command(&testnet, &[], "kill -KILL $$").status();
+    assert_eq!(status.unwrap().signal(), Some(Signal::KILL.as_raw()));
     let script = "trap 'exit 5' TERM; kill -TERM $PPID; while :; do sleep 0.05; done";
     create_script_command(&testnet, &[], script).read_error(5);
     let error = create_run_command(client, &[])
