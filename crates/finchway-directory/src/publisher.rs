@@ -8,7 +8,7 @@ pub mod test_session;
 use std::{
     collections::BTreeMap,
     io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -217,6 +217,19 @@ impl Publisher {
             && state.subscriber.is_current()
             && record.has_addresses(&state.settings.borrow().addresses)
             && objection_count + settings.get_majority() <= settings.get_identities().len()
+    }
+
+    /// Returns the address from which most authorities have received the latest publication. It is known
+    /// before any list has it.
+    pub fn get_observed_address(&self) -> Option<IpAddr> {
+        let majority = self.state.store.get_settings().get_majority();
+        let publications = self.state.publications.lock();
+        let addresses = publications
+            .values()
+            .flatten()
+            .map(|acceptance| acceptance.address);
+        (addresses.clone())
+            .find(|address| addresses.clone().filter(|other| other == address).count() >= majority)
     }
 
     /// Returns the addresses of the network's present authorities.

@@ -1,0 +1,16 @@
+# After its address changed, an exit connected clients to its own router
+
+**Found by** an independent model's test of the core. Behind NAT, a request for the router's new public address got the page that only its LAN should see.
+That showed for up to 2 s in 5 of 12 changes that broke the exit's links, and for 20 to 28 s in 8 of 8 that did not.
+
+**Cause.** The exit took its public address only from the lists that it had downloaded, so it was the last to know an address that it had published itself.
+
+**Fix.** It also rejects the address that a majority of the authorities have seen in its latest publications. That precedes any list through which a client could reach it there.
+One authority's word does not count, since it could then make every exit reject a server of its choice.
+
+**Test.** `exit_protects_the_address_from_which_the_authorities_see_it` fails without the fix.
+
+**Still open.** If the router keeps the old address for existing links, the exit stays reachable until it asks an authority for its address, which it does six times per update interval.
+No packet tells it sooner.
+
+**Cost.** One lock for each open.
