@@ -12,6 +12,9 @@
 **The same mistake as K13.** Datagrams that the kernel drops at a full socket were not counted either. Linux reports only their number, so they count with the mean size of the last half second's others.
 The largest size would be safer for the quota, but one large datagram before a flood of empty ones could then use it up.
 
+**K14 had a second cause.** With a cut of 15 s in place of the pause, 50 datagrams still arrived behind newer ones, and 38 if the client was cut off. The client reset an ended flow's stream, and a reset follows the data before it,
+so the stream resumed to deliver them. It is now closed at once when its flow times out, and 5 s after the program has ended the flow. `a_flow_that_ends_in_an_outage_delivers_nothing_afterwards` fails without that.
+
 **Tests**, which fail without the fixes: `a_reload_ends_only_the_flows_that_it_forbids`, `oversized_datagrams_count_toward_the_quota`, `a_paused_exit_sends_no_datagram_of_a_flow_that_has_ended`, `one_burst_does_not_end_a_flow_later`.
 
 **Cost.** An idle flow wakes its task twice a second. A pause of 4 s ends idle flows too. A server that floods in pulses with gaps of a second keeps its flow.

@@ -5,13 +5,16 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
+    time::Duration,
 };
 
 use finchway_protocol::message::{Target, TargetKind};
 use finchway_transport::LocalStream;
+use futures_util::{FutureExt, TryFutureExt};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    sync::SetOnce,
+    sync::{SetOnce, oneshot},
+    time::sleep,
 };
 
 use super::ClientCore;
@@ -26,6 +29,8 @@ type ResultCell = SetOnce<Result<(), StreamFailure>>;
 pub struct DataStream {
     io: LocalStream,
     result: Arc<ResultCell>,
+    /// Takes a delay, after which the stream ends at once and its undelivered data is discarded.
+    pub(super) discard_sender: Option<oneshot::Sender<Duration>>,
 }
 
 impl ClientCore {
@@ -61,10 +66,19 @@ impl ClientCore {
             }));
         }
         let result = Arc::new(ResultCell::new());
-        self.0
-            .tasks
-            .spawn_task(self.clone().drive_stream(task, result.clone()));
-        Ok(DataStream { io, result })
+        let driver = self.clone().drive_stream(task, result.clone());
+        let (discard_sender, discard_delay) = oneshot::channel();
+        self.0.tasks.spawn_task(async move {
+            tokio::select! {
+                () = driver => {}
+                Ok(()) = discard_delay.and_then(|delay| sleep(delay).map(Ok)) => {}
+            }
+        });
+        Ok(DataStream {
+            io,
+            result,
+            discard_sender: Some(discard_sender),
+        })
     }
 
     async fn drive_stream(self, mut task: StreamTask, cell: Arc<ResultCell>) {

@@ -4,6 +4,7 @@ use std::{io, time::Duration};
 
 use finchway_protocol::message::TargetKind;
 use finchway_transport::datagram::DatagramChannel;
+use tokio::sync::oneshot;
 
 use super::{ClientCore, DataStream};
 use crate::{
@@ -15,7 +16,10 @@ use crate::{
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The counterpart of a connected UDP socket. It survives the loss of its circuit, but not of its exit.
-pub struct DatagramFlow(Option<DatagramChannel<DataStream>>);
+pub struct DatagramFlow {
+    channel: Option<DatagramChannel<DataStream>>,
+    discard_sender: Option<oneshot::Sender<Duration>>,
+}
 
 impl ClientCore {
     /// Fails if the current directory lists no exit that allows any UDP.
@@ -40,9 +44,11 @@ impl ClientCore {
         options: &StreamOptions,
     ) -> Result<DatagramFlow, StreamFailure> {
         let target = create_target(host, port, TargetKind::Datagram)?;
-        let stream = self.open_data_stream(target, options).await?;
-        let channel = DatagramChannel::new(stream, ACKNOWLEDGEMENT_TIMEOUT);
-        Ok(DatagramFlow(Some(channel)))
+        let mut stream = self.open_data_stream(target, options).await?;
+        Ok(DatagramFlow {
+            discard_sender: stream.discard_sender.take(),
+            channel: Some(DatagramChannel::new(stream, ACKNOWLEDGEMENT_TIMEOUT)),
+        })
     }
 }
 
@@ -58,18 +64,27 @@ impl DatagramFlow {
     /// After an error, the flow has ended: its exit is lost, or it was idle for 120 s. A new flow has
     /// another source address or port.
     pub async fn receive_datagram(&mut self) -> io::Result<Vec<u8>> {
-        self.get_channel().receive_datagram().await
+        let result = self.get_channel().receive_datagram().await;
+        result.inspect_err(|_| self.discard_after(Duration::ZERO))
     }
 
     /// Ends the flow after the datagrams that were sent. Dropping it may discard those.
     pub async fn close(mut self) {
         if self.get_channel().flush_datagrams().await.is_ok() {
-            self.0 = None;
+            self.channel = None;
+        }
+    }
+
+    /// A stream would deliver its data after an outage of minutes, behind the datagrams of the next flow.
+    fn discard_after(&mut self, delay: Duration) {
+        if let Some(sender) = self.discard_sender.take() {
+            // The stream may have ended already.
+            let _ = sender.send(delay);
         }
     }
 
     fn get_channel(&mut self) -> &mut DatagramChannel<DataStream> {
-        self.0
+        self.channel
             .as_mut()
             .expect("only the flow's end takes the channel")
     }
@@ -77,7 +92,8 @@ impl DatagramFlow {
 
 impl Drop for DatagramFlow {
     fn drop(&mut self) {
-        if let Some(channel) = self.0.take() {
+        self.discard_after(ACKNOWLEDGEMENT_TIMEOUT);
+        if let Some(channel) = self.channel.take() {
             channel.into_stream().reset();
         }
     }

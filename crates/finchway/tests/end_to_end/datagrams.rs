@@ -386,3 +386,35 @@ fn a_paused_exit_sends_no_datagram_of_a_flow_that_has_ended() {
     let mut datagrams = std::iter::from_fn(|| receive_datagram(&server));
     assert_eq!(datagrams.find(|(_, source)| *source == first_source), None);
 }
+
+#[test]
+fn a_flow_that_ends_in_an_outage_delivers_nothing_afterwards() {
+    let (testnet, server) = (Testnet::start_minimal(), bind_socket("127.0.0.1"));
+    let (association, port) = (
+        Association::open(&testnet),
+        server.local_addr().unwrap().port(),
+    );
+    let send_datagram = |payload: &[u8]| {
+        (association.socket.send(&encode_datagram(port, payload))).unwrap();
+    };
+    wait_until("the flow is open", || {
+        send_datagram(b"before the outage");
+        receive_datagram(&server).is_some()
+    });
+    let guard = testnet.get_node("guard0");
+    kill_node(guard);
+    wait_until("the client has lost its circuit", || {
+        testnet.list_used_circuits().is_empty()
+    });
+    send_datagram(b"stale");
+    // The flow ends after 5 s.
+    thread::sleep(Duration::from_secs(7));
+    let _process = start_under(&[], "relay", guard);
+    wait_until("the next flow is open", || {
+        send_datagram(b"after the outage");
+        let payloads = std::iter::from_fn(|| receive_datagram(&server)).map(|(payload, _)| payload);
+        let payloads = Vec::from_iter(payloads);
+        assert!(!payloads.contains(&b"stale".to_vec()));
+        payloads.contains(&b"after the outage".to_vec())
+    });
+}
