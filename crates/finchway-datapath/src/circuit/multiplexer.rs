@@ -26,7 +26,7 @@ use crate::{
         monitor::Monitor,
         send_queue::SendQueue,
     },
-    stream::token_scope::TokenScope,
+    stream::{registry::RecentCompletions, token_scope::TokenScope},
     table::StreamKey,
 };
 
@@ -97,6 +97,8 @@ pub(crate) struct Multiplexer {
     departed_streams: BTreeMap<StreamId, (StreamKey, u64)>,
     /// A client's streams that the receipt for the probe of that number completes, in its order.
     pub finished_streams: VecDeque<(u64, StreamKey)>,
+    /// Used by a far end only.
+    pub recent_completions: RecentCompletions,
     pub monitor: Monitor,
     pub input_filter: InputFilter,
     pub send_queue: SendQueue,
@@ -137,6 +139,7 @@ impl Multiplexer {
             arriving_streams: HashMap::default(),
             finished_streams: VecDeque::new(),
             departed_streams: BTreeMap::new(),
+            recent_completions: RecentCompletions::default(),
             monitor: Monitor::new(is_client, now),
             input_filter: InputFilter::default(),
             send_queue: SendQueue::new(now),

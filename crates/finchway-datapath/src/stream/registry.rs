@@ -2,6 +2,7 @@
 
 mod expired_tokens;
 mod forgotten_tokens;
+mod lost_completions;
 mod repeated_opens;
 mod saved;
 
@@ -12,9 +13,11 @@ use std::{
 
 use finchway_protocol::{message::StreamToken, reason::ResetReason, stream::RESUME_WINDOW};
 
+pub(crate) use self::lost_completions::RecentCompletions;
 pub use self::saved::SavedRegistry;
 use self::{
-    expired_tokens::ExpiredTokens, forgotten_tokens::ForgottenTokens, repeated_opens::RepeatedOpens,
+    expired_tokens::ExpiredTokens, forgotten_tokens::ForgottenTokens,
+    lost_completions::LostCompletions, repeated_opens::RepeatedOpens,
 };
 use crate::{history::ChannelName, table::StreamKey};
 
@@ -52,6 +55,7 @@ pub(crate) struct StreamRegistry {
     repeated_opens: RepeatedOpens,
     forgotten_tokens: ForgottenTokens,
     expired_tokens: ExpiredTokens,
+    lost_completions: LostCompletions,
     /// An earlier process may have had any token.
     started_at: Instant,
 }
@@ -64,16 +68,29 @@ impl StreamRegistry {
             repeated_opens: RepeatedOpens::default(),
             forgotten_tokens: ForgottenTokens::default(),
             expired_tokens: ExpiredTokens::new(now),
+            lost_completions: LostCompletions::default(),
             started_at: now,
         }
     }
 
     /// Returns where the stream is, or why there is none.
     pub fn locate_stream(&self, token: StreamToken) -> Result<Location, ResetReason> {
-        *self
-            .entries
-            .get(&token)
-            .unwrap_or(&Err(ResetReason::UnknownToken))
+        match self.entries.get(&token) {
+            Some(entry) => *entry,
+            None if self.lost_completions.contains(token) => Err(ResetReason::Completed),
+            None => Err(ResetReason::UnknownToken),
+        }
+    }
+
+    /// Keeps the outcomes of a circuit that has ended for as long as its open streams may resume.
+    pub fn record_lost_circuit(
+        &mut self,
+        completions: &RecentCompletions,
+        resume_timeout: Duration,
+        now: Instant,
+    ) {
+        self.lost_completions
+            .insert(completions, now + resume_timeout);
     }
 
     /// Assigns `token` to `worker` and returns true, if it is certain that no stream has used it
@@ -180,6 +197,7 @@ impl StreamRegistry {
             self.expired_tokens.insert(token, now);
         }
         self.expired_tokens.remove_oldest_tokens(now);
+        self.lost_completions.remove_expired_tokens(now);
         self.forgotten_tokens.remove_expired_tokens(now);
         for (index, closed_tokens) in self.closed_tokens.iter_mut().enumerate() {
             while let Some((_, token)) =

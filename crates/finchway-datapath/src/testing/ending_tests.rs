@@ -665,6 +665,30 @@ fn far_end_releases_a_stream_whose_final_acknowledgement_was_lost() {
 }
 
 #[test]
+fn client_learns_of_a_complete_upload_after_an_outage_that_took_its_final_acknowledgement() {
+    for far_end in [EXIT, ENDPOINT] {
+        let mut case = open_stream(far_end, 100);
+        get_server(&mut case).write_limit = usize::MAX;
+        run_for(&mut case, 15 * SECOND);
+        get_application(&mut case).write_limit = usize::MAX;
+        case.run_until(|case| get_server(case).has_read_end);
+        start_outage(&mut case);
+        run_for(&mut case, SECOND);
+        assert_eq!(
+            case.network.nodes[far_end].shared.get_load().stream_count,
+            0
+        );
+        (0..9).for_each(|_| run_for(&mut case, MINUTE));
+        end_outage_after(&mut case, MINUTE);
+        run_for(&mut case, 10 * SECOND);
+        assert_eq!(
+            case.client.streams[0].last_event,
+            Some(StreamEvent::Closed(Ok(())))
+        );
+    }
+}
+
+#[test]
 fn finished_stream_does_not_wait_for_a_circuit_when_its_client_shuts_down() {
     let mut case = open_stream(EXIT, 100);
     get_application(&mut case).write_limit = usize::MAX;

@@ -399,7 +399,10 @@ fn a_flow_that_ends_in_an_outage_delivers_nothing_afterwards() {
     };
     wait_until("the flow is open", || {
         send_datagram(b"before the outage");
-        receive_datagram(&server).is_some()
+        // The answer carries the acknowledgement.
+        let datagram = receive_datagram(&server);
+        datagram.is_some_and(|(payload, source)| server.send_to(&payload, source).is_ok())
+            && receive_datagram(&association.socket).is_some()
     });
     let guard = testnet.get_node("guard0");
     kill_node(guard);

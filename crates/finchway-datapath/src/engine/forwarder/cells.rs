@@ -57,6 +57,11 @@ impl Forwarder {
             return;
         };
         channel.onion.release_unused_ciphers();
+        if let Some(multiplexer) = channel.get_multiplexer() {
+            multiplexer
+                .recent_completions
+                .remove_old_tokens(context.now);
+        }
         let has_backlog = channel.get_backlog() != Backlog::Empty;
         if channel
             .get_multiplexer()

@@ -130,6 +130,13 @@ impl Sessions {
             if let Some(credit) = credit {
                 multiplexer.input_filter.record_departure(credit);
             }
+            // Otherwise the client's acknowledgement of the end has shown that it has this one's.
+            if matches!(stream.side, Side::Far(_))
+                && stream.is_acknowledged()
+                && !attachment.has_acknowledged_before_end
+            {
+                (multiplexer.recent_completions).record_completion(stream.locator, context.now);
+            }
             multiplexer.streams.remove(&attachment.id);
             multiplexer.send_queue.remove_stream(key);
         }
@@ -151,10 +158,21 @@ impl Sessions {
     ) {
         let ClosedEnd {
             key: channel,
-            multiplexer,
+            mut multiplexer,
             permit,
         } = end;
         self.forget_standby(channel, multiplexer.monitor.get_protected_token(), context);
+        multiplexer
+            .recent_completions
+            .remove_old_tokens(context.now);
+        if !multiplexer.recent_completions.is_empty() {
+            let timeout = context.shared.get_resume_timeout();
+            (context.shared.streams.lock()).record_lost_circuit(
+                &multiplexer.recent_completions,
+                timeout,
+                context.now,
+            );
+        }
         let mut keys: Vec<_> = multiplexer.streams.values().copied().collect();
         // A stream may have closed or moved since the circuit closed.
         keys.retain(|&key| {

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ExpiredTokens, ForgottenTokens, RepeatedOpens, StreamRegistry,
-    expired_tokens::SavedExpiredTokens, forgotten_tokens::SavedFilter,
+    expired_tokens::SavedExpiredTokens,
+    forgotten_tokens::SavedFilter,
+    lost_completions::{LostCompletions, SavedCompletions},
 };
 use crate::history::ChannelName;
 
@@ -23,6 +25,9 @@ pub struct SavedRegistry {
     repeated_opens: Vec<(Duration, StreamToken, ChannelName)>,
     forgotten_tokens: Vec<SavedFilter>,
     expired_tokens: SavedExpiredTokens,
+    /// Absent from the state of 0.4.0.
+    #[serde(default)]
+    lost_completions: SavedCompletions,
 }
 
 impl StreamRegistry {
@@ -34,6 +39,7 @@ impl StreamRegistry {
             repeated_opens,
             forgotten_tokens,
             expired_tokens,
+            lost_completions,
             started_at,
         } = self;
         let save_token = |&(closed_at, token): &(Instant, StreamToken)| {
@@ -52,6 +58,7 @@ impl StreamRegistry {
                 .collect(),
             forgotten_tokens: forgotten_tokens.save_state(now),
             expired_tokens: expired_tokens.save_state(now),
+            lost_completions: lost_completions.save_state(now),
         }
     }
 
@@ -70,6 +77,7 @@ impl StreamRegistry {
             ),
             forgotten_tokens: ForgottenTokens::restore_state(saved.forgotten_tokens, saved_at),
             expired_tokens: ExpiredTokens::restore_state(saved.expired_tokens, saved_at),
+            lost_completions: LostCompletions::restore_state(saved.lost_completions, saved_at),
             started_at: saved_at - saved.uptime,
         };
         for token in saved.open_tokens {
