@@ -4,10 +4,15 @@
 //! host at the peer's address. The acceptor of a monitor connection has no unread input, so its
 //! kernel sends a FIN, which neither of those does.
 //!
-//! A TCP proxy before the acceptor sends the same FIN when only the proxy ends. So the acceptor answers
-//! with the source port that it sees, which a proxy changes and most NAT routers keep.
+//! A TCP proxy before the acceptor sends the same FIN when only the proxy ends. So the acceptor confirms
+//! the source port and the unusual segment size of the initiator's SYN. Most NAT routers keep both. A proxy
+//! may keep the port, but sends a SYN of its own.
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
@@ -15,8 +20,18 @@ use tokio::{
     net::TcpStream,
 };
 
+use crate::tcp_socket::{create_raw_socket, start_connect, wait_for_handshake};
+
 /// All that the initiator sends. No TLS record starts with its first byte.
-const PREAMBLE: [u8; 4] = [0, 0, 0, 3];
+const PREAMBLE: [u8; 4] = [0, 0, 0, 4];
+/// That of 0.4.0, which checks no segment size, and closes the connection after any other.
+const PORT_ONLY_PREAMBLE: [u8; 4] = [0, 0, 0, 3];
+
+/// Below what any router clamps it to, and above the value that a SYN cookie would restore.
+const MAX_SEGMENT_SIZE: u32 = 777;
+/// The acceptor's kernel reports the size without TCP's options.
+const MAX_OPTION_BYTES: u32 = 40;
+
 /// The acceptor sends the preamble and the initiator's port, and nothing else.
 const ANSWER_BYTES: usize = PREAMBLE.len() + size_of::<u16>();
 
@@ -27,17 +42,37 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(20);
 /// The lowest `TCP_KEEPIDLE`. A connection that has been idle for longer sends a probe at once.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Makes `socket` a monitor connection. Returns false if it may end at a TCP proxy, whose FIN says
-/// nothing about the peer's process.
-pub async fn start_monitoring(socket: &mut TcpStream) -> io::Result<bool> {
-    socket.write_all(&PREAMBLE).await?;
+/// Opens a monitor connection. Returns `None` if it may end at a TCP proxy, whose FIN says nothing about
+/// the peer's process.
+pub async fn start_monitoring(
+    address: SocketAddr,
+    source: Option<IpAddr>,
+) -> io::Result<Option<TcpStream>> {
+    match exchange_preamble(address, source, PREAMBLE).await {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+            exchange_preamble(address, source, PORT_ONLY_PREAMBLE).await
+        }
+        result => result,
+    }
+}
+
+async fn exchange_preamble(
+    address: SocketAddr,
+    source: Option<IpAddr>,
+    preamble: [u8; 4],
+) -> io::Result<Option<TcpStream>> {
+    let socket = create_raw_socket(address)?;
+    socket.set_tcp_mss(MAX_SEGMENT_SIZE)?;
+    let mut socket = start_connect(socket, address, source)?;
+    wait_for_handshake(&socket).await?;
+    socket.write_all(&preamble).await?;
     let mut answer = [0; ANSWER_BYTES];
     socket.read_exact(&mut answer).await?;
-    match answer.split_first_chunk() {
-        Some((&PREAMBLE, port)) => Ok(port == socket.local_addr()?.port().to_be_bytes()),
-        // A refusal.
-        _ => Err(io::ErrorKind::InvalidData.into()),
-    }
+    // Anything else is a refusal.
+    let port = answer
+        .strip_prefix(&preamble)
+        .ok_or(io::ErrorKind::InvalidData)?;
+    Ok((port == socket.local_addr()?.port().to_be_bytes()).then_some(socket))
 }
 
 /// Returns `Ok` at the peer's FIN on a monitor connection, and fails on a reset or a timeout.
@@ -59,9 +94,13 @@ pub async fn wait_for_peer_exit(
 pub fn answer_preamble(socket: &TcpStream) -> bool {
     let mut input = [0; PREAMBLE.len()];
     socket.try_read(&mut input).ok() == Some(PREAMBLE.len())
-        && input == PREAMBLE
+        && [PREAMBLE, PORT_ONLY_PREAMBLE].contains(&input)
         && socket.peer_addr().is_ok_and(|address| {
-            let answer = [&PREAMBLE[..], &address.port().to_be_bytes()].concat();
+            let sizes = MAX_SEGMENT_SIZE - MAX_OPTION_BYTES..=MAX_SEGMENT_SIZE;
+            let is_own_syn = input == PORT_ONLY_PREAMBLE
+                || (SockRef::from(socket).tcp_mss()).is_ok_and(|size| sizes.contains(&size));
+            let port = if is_own_syn { address.port() } else { 0 };
+            let answer = [input.as_slice(), &port.to_be_bytes()].concat();
             SockRef::from(socket).send(&answer).is_ok()
         })
 }
@@ -93,7 +132,11 @@ async fn wait_for_fin(socket: &mut TcpStream, probe_interval: Duration) -> io::R
 mod tests {
     use std::future::{pending, ready};
 
-    use tokio::{net::TcpListener, task::JoinHandle};
+    use tokio::{
+        io::copy_bidirectional,
+        net::{TcpListener, TcpSocket},
+        task::JoinHandle,
+    };
 
     use super::*;
     use crate::pending_handshakes::wait_for_client_hello;
@@ -102,9 +145,8 @@ mod tests {
     async fn accept_monitor_connection() -> (TcpStream, JoinHandle<io::Result<()>>) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        let mut initiator = TcpStream::connect(address).await.unwrap();
         let task = tokio::spawn(async move {
-            assert!(start_monitoring(&mut initiator).await?);
+            let initiator = start_monitoring(address, None).await?.unwrap();
             wait_for_peer_exit(initiator, pending::<()>()).await
         });
         let (socket, _) = listener.accept().await.unwrap();
@@ -139,5 +181,44 @@ mod tests {
         let (socket, task) = accept_monitor_connection().await;
         hold_connection(socket, ready(())).await;
         task.await.unwrap().unwrap_err();
+    }
+
+    #[tokio::test]
+    async fn proxy_that_keeps_the_source_port_is_detected() {
+        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let task = tokio::spawn(start_monitoring(proxy.local_addr().unwrap(), None));
+        let (mut incoming, source) = proxy.accept().await.unwrap();
+        let outgoing = TcpSocket::new_v4().unwrap();
+        outgoing.set_reuseaddr(true).unwrap();
+        outgoing
+            .bind(([127, 0, 77, 7], source.port()).into())
+            .unwrap();
+        let mut outgoing = outgoing
+            .connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        tokio::spawn(async move { copy_bidirectional(&mut incoming, &mut outgoing).await });
+        let (socket, _) = listener.accept().await.unwrap();
+        wait_for_client_hello(&socket).await.unwrap_err();
+        assert!(answer_preamble(&socket));
+        assert!(task.await.unwrap().unwrap().is_none());
+    }
+
+    #[tokio::test]
+    async fn acceptor_that_knows_only_the_earlier_preamble_is_monitored() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let task = tokio::spawn(start_monitoring(listener.local_addr().unwrap(), None));
+        let (mut socket, _) = listener.accept().await.unwrap();
+        socket.read_exact(&mut [0; PREAMBLE.len()]).await.unwrap();
+        drop(socket);
+        let ((mut socket, source), mut input) = (listener.accept().await.unwrap(), [0; 4]);
+        socket.read_exact(&mut input).await.unwrap();
+        assert_eq!(input, PORT_ONLY_PREAMBLE);
+        socket
+            .write_all(&[input.as_slice(), &source.port().to_be_bytes()].concat())
+            .await
+            .unwrap();
+        assert!(task.await.unwrap().unwrap().is_some());
     }
 }

@@ -29,7 +29,7 @@ pub fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     ))
 }
 
-fn create_raw_socket(address: SocketAddr) -> io::Result<Socket> {
+pub(crate) fn create_raw_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(
         Domain::for_address(address),
         Type::STREAM.nonblocking(),
@@ -125,7 +125,7 @@ pub(crate) fn start_connect(
 
 /// Succeeds if the handshake has completed, even if a reset has followed. The socket then still has
 /// the peer's data and the error, both of which `TcpSocket::connect` would discard.
-async fn wait_for_handshake(stream: &TcpStream) -> io::Result<()> {
+pub(crate) async fn wait_for_handshake(stream: &TcpStream) -> io::Result<()> {
     stream.writable().await?;
     // The SYN counts as one byte.
     if read_tcp_info(stream)?.acked_bytes == 0

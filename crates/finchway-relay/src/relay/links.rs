@@ -343,20 +343,21 @@ impl RelayState {
     ) -> Option<()> {
         let descriptor = self.server.admission.admit_monitor_connection()?;
         let source = self.select_source(next_hop, address);
-        let connect = || timeout(CONNECT_TIMEOUT, connect_node(address, source));
-        let mut socket = connect().await.ok()?.ok()?;
-        let answer = timeout(CONNECT_TIMEOUT, start_monitoring(&mut socket)).await;
+        let answer = timeout(2 * CONNECT_TIMEOUT, start_monitoring(address, source)).await;
         entry.monitor_attempt.set(()).ok();
-        if !answer.ok()?.ok()? {
+        let Some(socket) = answer.ok()?.ok()? else {
             tracing::debug!("a far end may be behind a TCP proxy, so its stop cannot be detected");
-            drop((socket, descriptor));
+            drop(descriptor);
             return pending().await;
-        }
+        };
         wait_for_peer_exit(socket, link.wait_closed()).await.ok()?;
         (self.stop_history).record_stop(next_hop, address, Instant::now());
         sleep(PORT_CHECK_DELAY).await;
         // A transparent proxy before a running node closes idle connections too, but its port stays open.
-        connect().await.ok()?.ok()?;
+        timeout(CONNECT_TIMEOUT, connect_node(address, source))
+            .await
+            .ok()?
+            .ok()?;
         self.stop_history.remove_stop(next_hop);
         Some(())
     }
