@@ -9,7 +9,7 @@ Routers that clamp the size only lower larger ones. It needs one `getsockopt`, u
 
 The acceptor cannot tell a proxy from a relay of 0.4.0, which sets no size. So there is a new preamble, and a relay repeats the old one if the acceptor closes the connection. A key for endpoints was rejected again: the default would still lose sessions.
 
-**Result.** RESULT
+**Result.** 0 of 4 sessions are reset, in one run. A relay and an endpoint of 0.4.0 both close the connection after the new preamble.
 
 **Test.** `proxy_that_keeps_the_source_port_is_detected` fails without the check of the size.
 

@@ -1,5 +1,6 @@
 //! Resolves a stream's target, applies the exit policy to the result, and connects.
 
+mod connect_turns;
 mod datagrams;
 mod flood_limits;
 mod flow_io;

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{net::TcpStream, time::timeout};
 
 use super::{
+    connect_turns::ConnectTurns,
     datagrams::DatagramHost,
     own_networks::read_interface_networks,
     port_health::PortHealth,
@@ -62,6 +63,7 @@ pub struct ExitStatus {
 pub struct ExitHost {
     pub datagrams: Arc<DatagramHost>,
     pacer: DestinationPacer,
+    connect_turns: ConnectTurns,
     resolver: Arc<Resolver>,
     interface_networks: Mutex<Vec<IpNet>>,
     port_health: Mutex<PortHealth>,
@@ -79,6 +81,7 @@ impl ExitHost {
             datagrams: Arc::default(),
             resolver: Resolver::new(pacer.clone()),
             pacer,
+            connect_turns: ConnectTurns::default(),
             interface_networks: Mutex::default(),
             port_health: Mutex::new(PortHealth::new(now)),
             timeouts: Mutex::new(LruCache::new(MAX_REMEMBERED_TIMEOUTS)),
@@ -146,8 +149,10 @@ impl ExitHost {
         } else {
             self.pacer.select_initial_window()
         };
+        self.connect_turns.wait_for_turn(destination).await;
         let started_at = Instant::now();
-        let mut connect = pin!(connect_destination(destination, source, window));
+        let connect = connect_destination(destination, source, window);
+        let mut connect = pin!(self.connect_turns.time_call(destination, connect));
         let is_port_open = || {
             self.port_health
                 .lock()
