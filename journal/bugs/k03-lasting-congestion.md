@@ -41,4 +41,29 @@ The table by address and port reveals a little, which the threat model states.
 
 ## Tests
 
-`ingress::tests::congestion` has one for the lock and the deferral, one for the deferral's bound, one for first windows and one for an upgrade.
+`ingress::tests::congestion` has one for the lock and the deferral, one for the deferral's bound, two for first windows and one for an upgrade.
+
+## Results
+
+| | Before | After |
+|---|---|---|
+| The case, 30 to 40 s after the opens | 241 of 241 downloads stalled; the FIFO is full | None in three runs; chat takes 0.2 s |
+| Chat while the streams open | | At most 0.5 s |
+| `unprivileged-exit:dip`, longest gap (Linux 6.12, three seeds) | 6.6 to 16 s | 2.2 to 5.1 s |
+| An upgrade with 150 downloads and the privilege: longest gap, and exchange | 3.6 and 2.6 s | 1.05 to 1.07 s, and 0.6 to 0.8 s |
+| `upgrade:full-exit`, longest gap | 1.7 to 2.1 s | 1.2 to 1.5 s |
+| `exit-downlink`, added p99 with and without the privilege (newest kernel, three seeds) | 30 and 37 ms | 28 and 41 ms |
+| `surge`, added p99 and longest gap | 37 ms, 610 ms | 34 ms, 671 ms |
+| `symmetric-50`, added p99 on the newest kernel and on 6.12 | 6.2 and 6.6 ms | 8.9 and 6.0 ms |
+| Replies that were cut, of 1,200 greetings at 10 Mbit/s | 104 | 137 |
+
+The runs of 30 greetings cut 0 to 15 each, so that difference is about 1.3 standard deviations. No requested reply was cut, of 360 before and after.
+
+## What remains
+
+**P4 after an upgrade of a full exit.** Rebuilding the circuits brings about 3 kB for each stream over the downlink, which took 0.6 s for 160. Turns get almost nothing meanwhile, and a stream may already have waited 0.4 s for its turn.
+
+**P4 at a full exit without the privilege.** Linux closes a window below a sixteenth of the buffer, and the buffer must hold two first flights. In the case, a retaining turn thus brought about 4 kB, and a round of 280 took 2 s.
+The released version has the same 2 s if the streams open slowly enough to avoid its congestion. While they open, gaps reach 5 s.
+
+**The wait for a connection** begins only once a server has answered. Hundreds of simultaneous connections to it still overflow the downlink once.

@@ -18,14 +18,30 @@ Admission [reserved 12 KiB for a stream](../stream-memory.md), its least resend 
 
 That total is `max_queue_memory` plus 32 of the 64 MiB that the manual allows beyond it. With at least the default, it is what the host has room for. An operator who has raised the limit for more streams thus keeps them.
 
-## Wrong guess
+## Wrong guesses
 
-We first reserved twice the first window for the socket's input, the size that the exit gives the buffer. The case passed with 90 and 93 of 96 MiB. `ss` showed buffers of 73 kB: segments of 2 kB took four times their payload, and the exit
-enlarges a buffer until it advertises the whole window. With four times the window, the case has 33 MiB resident and 35 MiB in sockets.
+**The first window takes twice its size.** That is what the exit gives the buffer, and the case passed with 90 and 93 of 96 MiB. But `ss` showed buffers of 73 kB: segments of 2 kB took four times their payload, and the exit
+enlarges a buffer until it advertises the whole window. With four times the window, the case had 33 MiB resident and 35 MiB in sockets. The allocator's overhead then needed another 15 KiB.
+
+**An upgrade only copies the buffers.** In a cgroup of 256 MiB, the blocked exit had 105 MiB before an upgrade and 163 after it. With 96 MiB and about 1,000 blocked streams, four upgrades in a row gave these MiB, one run each:
+
+| Version | Resident | In sockets |
+|---|---|---|
+| With the reservation alone | 78, 96, 106, 112, 110 | 65, 79, 85, 91, 95 |
+| Nothing grows until all restored streams are charged | 71, 66, 59, 57, 56 | 48, 62, 70, 74, 81 |
+| And a request widens no window beyond the stream's share | 59, 68, 69, 74, 69 | 46, 54, 55, 59, 62 |
+
+The first restored streams had seen an empty budget, and took base windows. We blamed the rest on [the repair of overflows](k04-overflow-stalls-download.md), and narrowed its condition in the second row, to little effect.
+The cause was an older bug. Each request widens the window beyond the unread bytes, and after an upgrade any waiting upload is a request. A client that never reads and sends a byte every 2 s could do the same without an upgrade.
+A restored stream now also charges what its socket's send buffer still holds.
+
+We first suspended growth in `publish_counts`, which the periodic timer calls too. An existing test caught that: a download took 18 s instead of 1.4.
+
+The copy itself remains. The default leaves room for it. In a cgroup of 256 MiB (virtual time), the released version was killed when its 3,000 streams woke. The fixed one admitted 914, and peaked at 109 MiB while they were blocked, and at 132 in an upgrade.
 
 ## Test
 
-`an_exit_stays_within_its_memory_if_all_its_idle_streams_wake_and_block`, which reaches 132 of 80 MiB without the fix before it stops.
+`an_exit_stays_within_its_memory_if_all_its_idle_streams_wake_and_block`, which reaches 132 of 80 MiB without the fix before it stops, and also upgrades the exit three times. `requests_add_no_windows_beyond_the_memory_share_of_a_reader_that_has_stopped` covers the requests.
 
 ## Cost
 

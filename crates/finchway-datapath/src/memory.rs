@@ -359,6 +359,11 @@ impl MemoryAccount {
             .min(self.totals.limit / 100 * MAX_ELASTIC_PERCENT);
     }
 
+    /// Lets nothing grow until the next [`Self::synchronize_with`].
+    pub fn suspend_growth(&mut self) {
+        (self.totals.total_limit, self.elastic_limit) = (0, 0);
+    }
+
     /// Returns how much one queue may grow now: a part of what is free.
     fn get_spare_bytes(&self) -> usize {
         self.get_elastic_pool().free_bytes / GROWTH_DIVISOR

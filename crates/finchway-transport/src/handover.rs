@@ -211,6 +211,7 @@ impl PausedWorkers {
             .iter_mut()
             .for_each(Worker::handle_queued_requests);
         paused.publish_counts();
+        (paused.workers.iter_mut()).for_each(|worker| worker.engine.publish_restored_memory());
         stream_count
     }
 

@@ -26,7 +26,7 @@ pub(crate) fn compute_total_limit(max_queue_memory: u64) -> u64 {
     scale_to_total_limit(max_queue_memory, read_ram_bytes(), read_cgroup_limit())
 }
 
-/// The minimum windows of 30,000 streams take seven times [`MAX_DEFAULT_BYTES`]. So they may have what the
+/// The minimum windows of 30,000 streams take eight times [`MAX_DEFAULT_BYTES`]. So they may have what the
 /// host has room for, unless a `max_queue_memory` below the default shows that other programs need that.
 ///
 /// A third of them is in the process, and an upgrade copies that. The rest is in the kernel, where

@@ -60,11 +60,20 @@ impl Engine {
         now: Instant,
     ) {
         self.context.now = now;
+        // The streams that follow are not charged yet.
+        self.context.memory.suspend_growth();
         if let Some(stream) = StreamState::restore_state(saved, io, permit, now) {
             stream.record_change(&mut self.context.history, StreamChange::Restored);
             (self.sessions).insert_stream(stream, &mut self.forwarder, &mut self.context);
         }
         self.finish_event();
+    }
+
+    /// Call on each engine after the last [`Self::restore_stream`], before any of them continues.
+    pub fn publish_restored_memory(&mut self) {
+        self.synchronize_memory();
+        // The next engine's streams are not in those totals yet.
+        self.context.memory.suspend_growth();
     }
 
     /// Call on one engine after the last [`Self::restore_stream`]. Resets the streams that could not be

@@ -89,13 +89,17 @@ fn an_exit_stays_within_its_memory_if_all_its_idle_streams_wake_and_block() {
         let exit = testnet.get_node("exit0");
         reload_config(exit, "max_queue_memory = '16 MiB'", 0);
         let (mut sockets, _) = open_until_refused(&testnet, &server.to_string(), 2000);
-        assert!(sockets.len() >= 200, "{} streams", sockets.len());
+        assert!(sockets.len() >= 150, "{} streams", sockets.len());
         sockets.extend(connections.iter().take(sockets.len()));
         for socket in &sockets {
             socket.set_nonblocking(true).unwrap();
             SockRef::from(socket).set_send_buffer_size(32_768).unwrap();
         }
-        for _ in 0..40 {
+        for round in 0..60 {
+            if round >= 30 && round % 10 == 0 {
+                let mut upgrade = create_command(FINCHWAY);
+                (upgrade.args(["upgrade", "--config"]).arg(&exit.config)).read_output();
+            }
             for mut socket in &sockets {
                 let error = socket.write(&PAYLOAD[..65_536]).err();
                 assert!(error.is_none_or(|error| error.kind() == ErrorKind::WouldBlock));

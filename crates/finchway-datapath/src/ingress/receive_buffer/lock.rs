@@ -37,7 +37,7 @@ impl ReceiveBuffer {
     /// otherwise double until the next turn, and no window update resets it.
     pub(super) fn recover_from_overflow(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
         if self.is_unlocked
-            || !self.is_controlled()
+            || !self.is_overfilled
             || self.used_memory <= self.total_memory
             // A peek at an empty socket would consume its error.
             || self.retained_bytes + self.unread_bytes == 0
@@ -65,6 +65,7 @@ impl ReceiveBuffer {
 
     /// Call before each opening. Window probes count as drops too, so earlier ones show no overflow.
     pub(super) fn end_overflow(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
+        self.is_overfilled = false;
         if std::mem::take(&mut self.has_overflowed) {
             self.take_control(socket)?;
         }

@@ -222,9 +222,12 @@ impl ServerWindows {
         } else {
             FIRST_WINDOW_BYTES
         };
-        // A socket that rejects this has failed, which its next read or write reports.
-        let _ = (buffer.restore_window(socket, true))
-            .and_then(|()| buffer.widen_window(socket, window_bytes));
+        // Each request would add a window to the buffer of a reader that has stopped.
+        if buffer.get_unread_bytes() < flow.memory_limit_bytes {
+            // A socket that rejects this has failed, which its next read or write reports.
+            let _ = (buffer.restore_window(socket, true))
+                .and_then(|()| buffer.widen_window(socket, window_bytes));
+        }
         flow.await_silence(buffer, now);
         flow.start_answer(buffer.get_open_bytes().max(FIRST_WINDOW_BYTES));
         flow.read_at = None;

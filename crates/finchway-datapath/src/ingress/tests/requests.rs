@@ -330,3 +330,22 @@ fn the_first_segment_of_a_withdrawn_window_is_passed_on_at_once() {
     }
     assert_ne!(segment_count, 0);
 }
+
+#[test]
+fn requests_add_no_windows_beyond_the_memory_share_of_a_reader_that_has_stopped() {
+    for has_privilege in [false, true] {
+        let mut exit = Exit::with_privilege(has_privilege);
+        let key = exit.open_stream(10);
+        exit.streams[key].input.set_memory_share(0);
+        exit.circuit_rate = 0;
+        let received_counts = [(); 10].map(|()| {
+            exit.repeat_request(key, ENDLESS);
+            exit.run_for(2100);
+            exit.streams[key].received_bytes
+        });
+        assert_eq!(
+            received_counts[9], received_counts[2],
+            "{received_counts:?}"
+        );
+    }
+}

@@ -18,9 +18,10 @@ const MIN_PROGRESS_BYTES: usize = 32 * 1024;
 const MIN_RECEIVE_BUFFER_BYTES: usize = MIN_WINDOW as usize / 8 * 9;
 
 /// What a stream without spare memory holds if neither end reads, apart from its socket's input: a resend
-/// buffer, a minimum window in the socket's send buffer, and the next one in the process.
+/// buffer, a minimum window in the socket's send buffer, and the next one in the process. The allocator
+/// adds half to what is in the process.
 const MIN_BLOCKED_BYTES: usize =
-    MIN_RESEND_BUFFER_BYTES + MIN_WINDOW as usize + MIN_RECEIVE_BUFFER_BYTES;
+    (MIN_RESEND_BUFFER_BYTES + MIN_RECEIVE_BUFFER_BYTES) / 2 * 3 + MIN_WINDOW as usize;
 
 /// A smaller estimate of the send buffer is neither charged nor measured, which saves a system call for
 /// most messages of a session.
@@ -181,6 +182,13 @@ impl StreamState {
         let proven_bytes =
             usize::try_from(byte_count / PROVEN_WINDOW_DIVISOR).unwrap_or(usize::MAX);
         memory.get_window_memory(self.charge, proven_bytes)
+    }
+
+    /// Counts what an earlier program has left in the socket's send buffer.
+    pub(super) fn inherit_send_buffer(&mut self) {
+        let delivered_offset = self.receiver.get_delivered_offset();
+        self.usage.written_bytes = delivered_offset.try_into().unwrap_or(usize::MAX);
+        self.measure_send_buffer();
     }
 
     fn measure_send_buffer(&mut self) {

@@ -97,6 +97,7 @@ impl StreamState {
         stream.receiver.restore_state(saved.receiver, now);
         stream.ending = Ending::restore_state(saved.ending, now);
         stream.connection = Some(Connection::restore_state(saved.connection, io)?);
+        stream.inherit_send_buffer();
         Some(stream)
     }
 }
