@@ -44,7 +44,10 @@ The history checker took a restored stream for a second delivery of its request.
 | `upgrade.toml`, an 80 ms path, two seeds in virtual time: largest excess of an exchange at the exit; at the endpoint | 0.66 and 0.69 s; 0.43 and 0.66 s |
 | `upgrade.toml:thousand`, at the exit | 1.11 and 1.16 s while the new program had to measure its line; 0.37 and 0.38 s since relays save their rates |
 
-No test shows that the monitor connections or the closed tokens are needed.
+The tests in `upgrades::retained_state` fail if the monitor connections or the closed tokens are left out.
+
+Later tests found six ways in which an upgrade ended a healthy daemon ([K16](bugs/k16-upgrade-aborts-exit.md) to K21). After their fixes, 5,000 upgrades of exits and endpoints with one to four workers,
+in two networks that started with 0.4.0, ended no daemon and no stream, and repeated none of 85,552 requests. The command's median was 0.07 s and its maximum 0.62 s, on four loaded cores.
 
 ## Draining without an alternative
 

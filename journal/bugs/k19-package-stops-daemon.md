@@ -8,3 +8,5 @@
 Any other running daemon is restarted only if the new program accepts its configuration, as the daemon's user. A failure prints its cause, and stops nothing.
 
 **Test.** `upgrades::package::package_replaces_only_the_daemons_that_the_new_program_accepts`, with mocks of the systemd commands.
+We also installed packages with the real units under systemd 252 in a private root, with one stream through the packaged exit. The exit kept its process and the stream from 0.4.0 to this release, again to this release,
+with a rejected file, and beside `systemctl reload`. The client was restarted only with a valid file, and `systemctl stop` during an upgrade started a drain.

@@ -11,6 +11,8 @@ mod client;
 #[cfg(test)]
 mod cold_link_tests;
 #[cfg(test)]
+mod control_backlog_tests;
+#[cfg(test)]
 mod ending_tests;
 #[cfg(test)]
 mod event_order_tests;
