@@ -49,9 +49,20 @@ The run's own resolver has moved to an address that no host's file names.
 
 A private copy of `/etc` would have had no gap, but root's writes there would fail or be lost. inotify was rejected for its limit of 128 instances per user.
 
+## What an independent model's test of the fix found
+
+| Find | Outcome |
+|---|---|
+| The supervisor did not start for any real user | Its self-test connected to `/`, for which the kernel checks write permission first. The tests had missed that: `unshare --map-user` keeps root's files. Fixed, and one test now changes its user |
+| gpg-agent deleted the host's socket after `EACCES`, which ended the host's agent | The poll's mounts had prevented that by accident. Sockets that exist at the start are now mounted on themselves |
+| An allowed directory under `/run` stayed empty if the run had created that path | Fixed by comparing inodes. 0.4.0 had it too |
+| A second run of the Chromium recipe no longer reaches the first, and opened the same profile | Runs are now closed to each other. The recipe takes a lock |
+| Landlock refuses a move into an allowed directory, since the file would gain a right | Open. It is the kernel's rule |
+| Under the supervisor, 1 to 6 of 1,500 connections of a Python program failed with a signal every 10 to 2 ms | Open. The supervisor never sees such a call. A filter cannot exempt TCP, since a path can have the length of an IP address |
+
 ## Tests and cost
 
-The five tests of `run_isolation` fail on 0.4.0. They try ten methods, with both mechanisms.
+The first five tests of `run_isolation` fail on 0.4.0. They try ten methods, with both mechanisms.
 
 Microseconds per operation, in three alternating runs on two cores of a busy host:
 

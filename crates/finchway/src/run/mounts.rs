@@ -1,6 +1,7 @@
 //! The program's view of the file system: its own `/run`, and none of the client's files.
 
 use std::{
+    collections::BTreeSet,
     env,
     fs::{self, DirBuilder, File},
     io,
@@ -14,7 +15,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rustix::{
     fs::{Mode, OFlags},
-    mount::{MountFlags, MountPropagationFlags, mount, mount_bind_recursive, mount_change},
+    mount::{
+        MountFlags, MountPropagationFlags, mount, mount_bind, mount_bind_recursive, mount_change,
+    },
 };
 
 use super::replacements::{REPLACEMENT_DIRECTORY, Replacements};
@@ -39,7 +42,7 @@ pub fn hide_host_files(
          restrict user namespaces",
     )?;
     let default_sockets = list_default_sockets().flat_map(KeptPath::open);
-    let mut sockets = Vec::from_iter(default_sockets.filter(KeptPath::is_socket));
+    let mut sockets = Vec::from_iter(default_sockets.filter(|socket| is_socket(&socket.path)));
     for path in allowed_sockets {
         let socket = KeptPath::open(path.clone());
         sockets.push(socket.with_context(|| format!("cannot open --allow-socket {path:?}"))?);
@@ -63,10 +66,14 @@ pub fn hide_host_files(
             create_private_directory(&path)?;
         }
     }
-    replacements.mount_files()?;
-    for kept_path in other_paths.iter().chain(&sockets) {
+    let mut kept_paths = Vec::from_iter(other_paths.iter().chain(&sockets));
+    // A directory precedes its entries.
+    kept_paths.sort_by_key(|kept_path| &kept_path.path);
+    for kept_path in kept_paths {
         (kept_path.restore()).with_context(|| format!("cannot keep {:?}", kept_path.path))?;
     }
+    replacements.mount_files()?;
+    protect_host_sockets(&sockets);
     leave_hidden_directory(data_directory)?;
     let descriptors = sockets.into_iter().map(|socket| socket.descriptor);
     Ok((replacements, descriptors.collect()))
@@ -77,6 +84,29 @@ fn list_default_sockets() -> impl Iterator<Item = PathBuf> {
     let runtime_directory = PathBuf::from(env::var_os("XDG_RUNTIME_DIR").unwrap_or_default());
     let display = env::var_os("WAYLAND_DISPLAY").map(|name| runtime_directory.join(name));
     (env::var_os("SSH_AUTH_SOCK").map(PathBuf::from).into_iter()).chain(display)
+}
+
+/// Makes each socket of the host a mount point, which cannot be deleted. gpg-agent replaces a socket
+/// that it cannot reach, and the host's agent would then exit. No leak depends on this list.
+fn protect_host_sockets(allowed_sockets: &[KeptPath]) {
+    let table = fs::read("/proc/thread-self/net/unix").unwrap_or_default();
+    let table = String::from_utf8_lossy(&table);
+    let paths = table
+        .lines()
+        .filter_map(|line| Some(Path::new(&line[line.find(" /")? + 1..])));
+    for path in BTreeSet::from_iter(paths) {
+        if is_socket(path)
+            && !allowed_sockets
+                .iter()
+                .any(|allowed| path.starts_with(&allowed.path))
+        {
+            let _ = mount_bind(path, path);
+        }
+    }
+}
+
+fn is_socket(path: &Path) -> bool {
+    (path.metadata()).is_ok_and(|metadata| metadata.file_type().is_socket())
 }
 
 /// A working directory keeps referring to what a later mount has covered.
@@ -147,14 +177,10 @@ impl KeptPath {
         })
     }
 
-    fn is_socket(&self) -> bool {
-        (self.path.metadata()).is_ok_and(|metadata| metadata.file_type().is_socket())
-    }
-
     fn restore(&self) -> io::Result<()> {
         let source = PathBuf::from(format!("/proc/self/fd/{}", self.descriptor.as_raw_fd()));
         for path in [&self.path, &self.given_path] {
-            if !path.exists() {
+            if !is_same_file(path, &source).unwrap_or(false) {
                 create_mount_point(path, source.is_dir())?;
                 mount_bind_recursive(&source, path)?;
             }

@@ -11,7 +11,7 @@ use landlock::{AccessFs, CompatLevel, Compatible, Ruleset, RulesetAttr};
 use rustix::process::Signal;
 
 use crate::{
-    run::{Shell, create_script_command, start_routed_network},
+    run::{AS_USER, Shell, create_script_command, start_routed_network},
     support::*,
 };
 
@@ -189,5 +189,44 @@ fn lookup_that_follows_the_hosts_new_resolv_conf_does_not_leave() {
         assert_contains(&shell.execute("timeout 30 cat <&3"), "Connection refused");
         assert!(server.recv(&mut [0]).is_err());
         assert_contains(&shell.execute("getent ahostsv4 a.test"), "198.1");
+    });
+}
+
+#[test]
+fn user_who_owns_no_system_file_has_both_guards() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: the other tests already have such a user");
+    }
+    let testnet = start_network_with_probe();
+    bind_host_socket(&testnet, "host");
+    let directory = testnet.directory.path().display();
+    run_script(&format!(
+        "cd {directory}; chmod a+rX . client0 client0/*.toml probe; chmod a+w host"
+    ));
+    for options in GUARD_OPTIONS {
+        let script = "./probe sendmsg /run/own bind; ./probe connect host";
+        let run = create_script_command(&testnet, options, script);
+        let mut command = create_command("setpriv");
+        command.args(["--reuid=4242", "--regid=4242", "--clear-groups"]);
+        command.args(run.get_args().skip(1 + AS_USER.len()));
+        let output = command.current_dir(&testnet.directory).read_text();
+        assert_eq!(output, "reached\nPermission denied\n");
+    }
+}
+
+#[test]
+fn program_cannot_delete_a_denied_socket_and_reaches_an_allowed_runtime_directory() {
+    run_in_namespaces(|| {
+        let testnet = start_network_with_probe();
+        run_script("mount -t tmpfs tmpfs /run; mkdir /run/user");
+        for name in ["host", "/run/user/agent", "/run/user/bus"] {
+            bind_host_socket(&testnet, name);
+        }
+        let script = "rm host 2>&1; ./probe connect /run/user/bus";
+        let mut command = create_script_command(&testnet, &["--allow-socket=/run/user"], script);
+        command
+            .env("XDG_RUNTIME_DIR", "/run/user")
+            .env("SSH_AUTH_SOCK", "/run/user/agent");
+        assert_contains(&command.read_text(), "Device or resource busy\nreached\n");
     });
 }

@@ -31,7 +31,7 @@ use rustix::{
 };
 
 use super::{bound_files::list_bound_files, filter::CallListener, system_call::read_socket_paths};
-use crate::run::program::close_descriptors;
+use crate::run::{program::close_descriptors, replacements::REPLACEMENT_DIRECTORY};
 
 /// These mean the caller's directory of `/proc`. Each has the path within that directory.
 const SELF_PREFIXES: [(&str, &str); 3] = [
@@ -67,8 +67,9 @@ impl SupervisorHandle {
         self.0.write_all(numbers.as_flattened())?;
         self.0.read_exact(&mut [0])?;
         drop(listener);
-        // A supervisor that cannot inspect its callers answers with another error.
-        match UnixStream::connect("/") {
+        // A supervisor that cannot inspect its callers answers with another error. So does the kernel
+        // for a path that the user cannot write.
+        match UnixStream::connect(REPLACEMENT_DIRECTORY) {
             Err(error) if error.kind() != io::ErrorKind::ConnectionRefused => Err(error),
             _ => Ok(()),
         }
