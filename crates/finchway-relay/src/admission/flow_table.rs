@@ -171,6 +171,23 @@ mod tests {
         assert_eq!(slots.each_ref().map(is_evicted), [false, true, false]);
     }
 
+    /// Known issue: remove `should_panic` and its row once this test no longer panics.
+    #[test]
+    #[should_panic(expected = "new circuits have evicted a call")]
+    fn flows_of_new_circuits_do_not_evict_a_flow_in_use() {
+        let (table, now) = (FlowTable::default(), Instant::now());
+        let acquire_slot = |millis| {
+            table.acquire_slot(
+                Holder::create_unique(),
+                12,
+                now + Duration::from_millis(millis),
+            )
+        };
+        let call = acquire_slot(0).unwrap();
+        let _slots = Vec::from_iter((1..=12).map(acquire_slot));
+        assert!(!is_evicted(&call), "new circuits have evicted a call");
+    }
+
     #[test]
     fn flows_in_use_yield_only_to_tcp_and_only_on_a_circuit_with_many() {
         let (table, now) = (FlowTable::default(), Instant::now());

@@ -343,6 +343,33 @@ fn one_client_takes_not_all_starts_of_a_guard() {
     assert_eq!(node.find_refusal(class), None);
 }
 
+/// Known issue: remove `should_panic` and its row once this test no longer panics.
+#[test]
+#[should_panic(expected = "two addresses leave")]
+fn two_addresses_leave_new_users_a_third_of_the_starts_of_a_guard() {
+    let mut node = create_loaded_node(100);
+    node.set_interactive_rate(600 * UPLINK_RATE_PER_CIRCUIT);
+    let class = create_circuit_class(Normal, HopRole::Guard);
+    let mut admit_circuit = |client: &Holder| {
+        let usage = node.ledger.get_usage(node.load, Some(*client), node.now);
+        let decision = decide_admission(&node.capacity, &usage, class);
+        (node.ledger).record_decision(&node.capacity, &usage, class, decision, node.now);
+        decision.is_ok()
+    };
+    let addresses = [(); 2].map(|()| Holder::create_unique());
+    let greedy_count = (addresses.into_iter().cycle().take(500))
+        .filter(&mut admit_circuit)
+        .count();
+    let user_count = (0..50)
+        .map(|_| Holder::create_unique())
+        .filter(admit_circuit)
+        .count();
+    assert!(
+        2 * user_count >= greedy_count,
+        "two addresses leave {user_count} starts, and take {greedy_count}"
+    );
+}
+
 #[test]
 fn the_lowest_capacity_names_the_reason() {
     let mut node = Node::new();
