@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-pub use self::codec::{DatagramCodec, MAX_QUEUED_BYTES};
+pub use self::codec::DatagramCodec;
 
 /// The UDP payload of an IPv4 packet of 1,500 bytes.
 pub const MAX_DATAGRAM_BYTES: usize = 1472;

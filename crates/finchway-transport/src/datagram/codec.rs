@@ -23,7 +23,7 @@ const BACKLOG_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(1);
 
 /// How long a datagram waits for the window, and how many record bytes may wait.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(30);
-pub const MAX_QUEUED_BYTES: usize = 16 * 1024;
+pub(super) const MAX_QUEUED_BYTES: usize = 16 * 1024;
 
 /// Bounds the queue's overhead for empty datagrams.
 const MAX_QUEUED_RECORDS: usize = 128;
@@ -36,8 +36,8 @@ pub struct DatagramCodec {
     /// Records that wait for the window, each with its deadline.
     queue: VecDeque<(Instant, Vec<u8>)>,
     queued_bytes: usize,
-    /// For each of `output` and `queue`.
-    buffer_limit: usize,
+    max_queued_bytes: usize,
+    max_output_bytes: usize,
     window: SendWindow,
     received_bytes: u64,
     /// The `received_bytes` of the latest acknowledgement, and where that ends in `output`.
@@ -55,7 +55,8 @@ impl DatagramCodec {
             output: Vec::new(),
             queue: VecDeque::new(),
             queued_bytes: 0,
-            buffer_limit: MAX_QUEUED_BYTES,
+            max_queued_bytes: MAX_QUEUED_BYTES,
+            max_output_bytes: MAX_QUEUED_BYTES,
             window: SendWindow::default(),
             received_bytes: 0,
             reported_bytes: 0,
@@ -66,10 +67,11 @@ impl DatagramCodec {
         }
     }
 
-    /// Replaces [`MAX_QUEUED_BYTES`], for the queue and for the output.
+    /// Divides `byte_count` between the queue and the output, which must hold a burst until the stream takes it.
     pub fn set_buffer_limit(&mut self, byte_count: usize) {
-        self.buffer_limit = byte_count;
-        self.output.shrink_to(byte_count);
+        self.max_queued_bytes = (byte_count / 2).min(MAX_QUEUED_BYTES);
+        self.max_output_bytes = byte_count - self.max_queued_bytes;
+        self.output.shrink_to(self.max_output_bytes);
     }
 
     /// Queues `payload`. It is dropped if it exceeds [`MAX_DATAGRAM_BYTES`] or would arrive late.
@@ -126,12 +128,12 @@ impl DatagramCodec {
         while let Some((deadline, record)) = self.queue.front() {
             let is_late = *deadline < now;
             if !is_late
-                && self.output.len() + record.len() <= self.buffer_limit
+                && self.output.len() + record.len() <= self.max_output_bytes
                 && self.window.try_send(record.len(), now)
             {
                 self.output.extend(record);
             } else if is_late
-                || self.queued_bytes > self.buffer_limit
+                || self.queued_bytes > self.max_queued_bytes
                 || self.queue.len() > MAX_QUEUED_RECORDS
             {
                 self.window.record_drop(record.len(), now);

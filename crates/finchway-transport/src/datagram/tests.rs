@@ -4,7 +4,10 @@ use tokio::{
     time::{interval, timeout},
 };
 
-use super::{codec::ACKNOWLEDGEMENT_TAG, *};
+use super::{
+    codec::{ACKNOWLEDGEMENT_TAG, MAX_QUEUED_BYTES},
+    *,
+};
 
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const ONE_WAY_DELAY: Duration = Duration::from_millis(60);
@@ -133,4 +136,26 @@ async fn a_peer_that_acknowledges_without_reading_causes_bounded_buffers() {
         assert!(result.is_err());
     }
     assert!(channel.codec.count_buffered_bytes() < 3 * MAX_QUEUED_BYTES);
+}
+
+#[test]
+fn a_burst_within_the_window_and_the_buffer_limit_waits_for_a_late_reader() {
+    let mut now = Instant::now();
+    let [mut sender, mut receiver] = [(); 2].map(|()| DatagramCodec::new(IDLE_TIMEOUT, now));
+    sender.set_buffer_limit(128 * 1024);
+    let mut received_count = 0;
+    // The window grows with each burst.
+    for _ in 0..50 {
+        (0..40).for_each(|_| sender.send_datagram(&[0; 1200], now));
+        now += Duration::from_millis(100);
+        received_count = 0;
+        while let (byte_count, Some(_)) = receiver.parse_input(sender.get_output(), now).unwrap() {
+            sender.consume_output(byte_count);
+            received_count += 1;
+        }
+        receiver.fill_output(now + Duration::from_secs(1));
+        let (byte_count, _) = sender.parse_input(receiver.get_output(), now).unwrap();
+        receiver.consume_output(byte_count);
+    }
+    assert_eq!(received_count, 40);
 }

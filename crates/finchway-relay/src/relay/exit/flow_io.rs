@@ -14,7 +14,7 @@ use std::{
 
 use finchway_transport::{
     DatagramIo, EventSource, Readiness, ReadinessSource, StreamIo,
-    datagram::{DatagramCodec, IDLE_TIMEOUT, MAX_DATAGRAM_BYTES, MAX_QUEUED_BYTES},
+    datagram::{DatagramCodec, IDLE_TIMEOUT, MAX_DATAGRAM_BYTES},
     tcp_info::read_drop_count,
 };
 use parking_lot::{Mutex, MutexGuard};
@@ -31,9 +31,8 @@ use super::{
 };
 use crate::admission::MIN_FLOW_BUFFER_BYTES;
 
-/// The socket is always read, so its buffer only has to cover a scheduling delay.
-const MAX_SOCKET_BUFFER_BYTES: usize = 128 * 1024;
-const MAX_BUFFER_BYTES: usize = MAX_SOCKET_BUFFER_BYTES + 2 * MAX_QUEUED_BYTES;
+/// The socket has half of this. It is always read, so both halves only have to cover a scheduling delay.
+const MAX_BUFFER_BYTES: usize = 256 * 1024;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -289,10 +288,9 @@ impl DatagramIo for FlowIo {
         let state = &mut *self.0.state.lock();
         let buffer_bytes = spare_bytes.clamp(MIN_FLOW_BUFFER_BYTES, MAX_BUFFER_BYTES);
         if mem::replace(&mut state.buffer_bytes, buffer_bytes) != buffer_bytes {
-            let queue_bytes = (buffer_bytes / 4).min(MAX_QUEUED_BYTES);
-            state.codec.set_buffer_limit(queue_bytes);
+            state.codec.set_buffer_limit(buffer_bytes / 2);
             // Linux doubles the value, and accepts any.
-            _ = set_socket_recv_buffer_size(&self.0.socket.socket, buffer_bytes / 2 - queue_bytes);
+            _ = set_socket_recv_buffer_size(&self.0.socket.socket, buffer_bytes / 4);
         }
     }
 
