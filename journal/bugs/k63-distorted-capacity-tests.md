@@ -11,3 +11,4 @@
 **Test.** `test_by_an_authority_on_the_same_host_changes_no_rate_of_the_line`, `test_that_a_pause_interrupts_gives_no_result` and `only_the_first_failed_test_is_repeated_within_minutes` fail without the fix. The cases now give 9 Mbit/s, and the weight of an untested relay.
 
 **Cost.** One further test for a relay that fails all of them.
+`test_keeps_its_safe_rate_behind_the_queue_of_other_traffic` shows that on a model. A floor of the window at `safe_rate` is the next thing to try, with a sweep of `capacity-tests` for its cost in delay.

@@ -9,3 +9,6 @@
 **Test.** `client_serves_streams_while_a_reload_waits_for_the_key_of_a_new_service` fails without the fix. In the case, a new stream now waits 0.01 s.
 
 **Cost.** None.
+
+**A gap in this fix**, which an independent model's test of it found: after *any* error, the reload repeated the whole load on the runtime's thread, in case it had lacked a descriptor.
+A disk that failed after 12 s thus stopped the proxy for another 12 s. An error of the disk is now final. `reload_does_not_repeat_a_failed_write_on_the_thread_that_serves_streams` is the test.

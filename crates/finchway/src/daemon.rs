@@ -25,7 +25,7 @@ use finchway_config::{Address, ConfigSnapshot, NodeKind};
 use finchway_directory::{DirectoryHandle, DirectorySettings};
 use finchway_metrics::{Metrics, Readiness, serve_metrics};
 use finchway_protocol::identity::Identity;
-use finchway_storage::DataDirectory;
+use finchway_storage::{DataDirectory, StorageError};
 use finchway_transport::{handover::InheritedState, listener::bind_listener};
 use prometheus_client::registry::Registry;
 use sd_notify::NotifyState;
@@ -519,6 +519,9 @@ impl<D: Daemon> Service<D> {
             // The disk has answered, but the thread may have lacked a descriptor.
             let (config, settings, network) = match files {
                 Some(Ok(files)) => files,
+                Some(Err(error)) if error.downcast_ref().is_some_and(is_disk_failure) => {
+                    return Err(error);
+                }
                 _ => load_files()?,
             };
             config.check_reloadable(&self.startup_config)?;
@@ -531,6 +534,14 @@ impl<D: Daemon> Service<D> {
             Ok(())
         })
     }
+}
+
+/// A second attempt could wait for the disk as long as the first one.
+fn is_disk_failure(error: &StorageError) -> bool {
+    !matches!(
+        error,
+        StorageError::Io { cause, .. } if matches!(cause.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+    )
 }
 
 /// Runs `operation`, which may wait for the disk, or returns `None` if no thread can start. The

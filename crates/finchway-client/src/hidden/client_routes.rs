@@ -69,6 +69,8 @@ pub struct Avoidance {
     pub failed_hops: Vec<FailedHop>,
     /// The routes of the circuits whose failures the new one should not share.
     pub routes: Vec<Vec<Identity>>,
+    /// The route is for open streams that a guard has refused.
+    pub permits_reserve: bool,
 }
 
 impl Avoidance {
@@ -195,6 +197,16 @@ impl HiddenNode {
         avoidance: &Avoidance,
     ) -> Result<ShortRoute, StreamError> {
         let mut guards = self.list_client_guards(view)?;
+        if avoidance.permits_reserve {
+            for reserve in self.driver.inspect_pool(|pool| pool.list_resume_reserves()) {
+                if guards
+                    .iter()
+                    .all(|guard| avoidance.compute_cost(&guard.identity).0)
+                {
+                    guards.push(reserve);
+                }
+            }
+        }
         let mut vanguards = self.list_client_vanguards(view, &list_identities(&guards));
         guards.shuffle(&mut create_rng());
         vanguards.shuffle(&mut create_rng());
@@ -280,6 +292,7 @@ impl HiddenNode {
             let mut avoidance = Avoidance {
                 failed_hops: failed_hops.clone(),
                 routes: pending_routes.clone(),
+                permits_reserve: false,
             };
             {
                 let mut spares = self.spares.state.lock();
@@ -340,8 +353,8 @@ mod tests {
     fn a_gateway_is_not_avoided_for_being_the_guard_or_the_vanguard() {
         let route = [1, 2, 3, 4].map(|byte| Identity([byte; 32]));
         let avoidance = Avoidance {
-            failed_hops: Vec::new(),
             routes: vec![route.to_vec()],
+            ..Default::default()
         };
         let use_counts = route.map(|relay| avoidance.compute_visible_cost(&relay).1);
         assert_eq!(use_counts, [0, 0, 1, 1]);
@@ -357,7 +370,7 @@ mod tests {
             let failure = HopFailure::from_report(Report { position, reason });
             let avoidance = Avoidance {
                 failed_hops: vec![FailedHop::find_or_last(&route, failure)],
-                routes: Vec::new(),
+                ..Default::default()
             };
             assert!(avoidance.compute_cost(&route[index]).0);
             let is_avoided = avoidance.compute_visible_cost(&route[index]).0;

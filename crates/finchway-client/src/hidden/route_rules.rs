@@ -74,6 +74,12 @@ impl HiddenNode {
         relay.roles.middle && relay.is_store() && !self.is_excluded(&relay.identity)
     }
 
+    /// Returns whether only open streams may use `guard`.
+    pub(super) fn is_resume_reserve(&self, guard: &Identity) -> bool {
+        let reserves = self.driver.inspect_pool(|pool| pool.list_resume_reserves());
+        reserves.iter().any(|reserve| reserve.identity == *guard)
+    }
+
     /// Returns whether the pool has left `guard`, and new circuits have a preferred one that is not down.
     fn is_guard_replaced(&self, guard: &Identity, view: &NetworkView) -> bool {
         if self.driver.get_active_guards().borrow().contains(guard) {
@@ -81,6 +87,7 @@ impl HiddenNode {
         }
         let (preferred, _) = self.list_guards();
         preferred.iter().all(|other| other.identity != *guard)
+            && !self.is_resume_reserve(guard)
             && preferred.iter().any(|other| {
                 other.state != GuardState::Down
                     && view.get_relay(&other.identity).is_some()

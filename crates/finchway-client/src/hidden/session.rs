@@ -386,6 +386,14 @@ impl Session {
                 .iter_avoided_circuits()
                 .map(|circuit| circuit.route.clone())
                 .collect(),
+            permits_reserve: purpose == CircuitPurpose::Resume
+                && matches!(
+                    self.obstacle,
+                    StreamError::Refused {
+                        role: HopRole::Guard,
+                        ..
+                    }
+                ),
         };
         let groups = Vec::from_iter(
             lane.iter_avoided_circuits()
@@ -403,6 +411,7 @@ impl Session {
         let route = node.select_client_route(&view, &self.path, &gateway, &avoidance)?;
         let mut identities = list_identities(&route.relays);
         identities.push(entry.gateway);
+        lane.is_resume_only |= avoidance.permits_reserve && node.is_resume_reserve(&identities[0]);
         self.next_id += 1;
         let (id, updates) = (self.next_id, self.updates.clone());
         let task = JoinTask {

@@ -461,6 +461,13 @@ impl Policy {
         self.guards.add_substitute(&self.relays, reserve);
     }
 
+    pub fn list_resume_reserves(&self) -> Vec<Relay> {
+        self.guards
+            .iter_resume_reserves(&self.relays)
+            .cloned()
+            .collect()
+    }
+
     pub fn list_caches(&self) -> Vec<Identity> {
         self.guards.list_caches(&self.relays.settings)
     }

@@ -220,6 +220,11 @@ impl Pool {
         self.state.policy.list_caches()
     }
 
+    /// Returns the guards for the resumes that the working ones refuse, while a preferred one is down.
+    pub fn list_resume_reserves(&self) -> Vec<Relay> {
+        self.state.policy.list_resume_reserves()
+    }
+
     pub fn list_guards(&self) -> Vec<GuardStatus> {
         self.state.policy.list_guard_statuses()
     }

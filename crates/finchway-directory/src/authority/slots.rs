@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use crate::{
     NetworkView,
-    list::{Entry, SignedList, Slot},
+    list::{Entry, SignedList, Slot, TEST_RESULT_FLAG},
     time::{HOUR_SECONDS, UnixTime},
 };
 
 /// A listed weight stays until it is off by more than one part in this many. Capacity estimates
-/// drift all the time, and each change costs every client a slot in its next diff.
+/// drift all the time, and each change costs every client a slot in its next diff. A test's result
+/// does not drift, and lowers a weight at once.
 const WEIGHT_TOLERANCE_DIVISOR: u32 = 8;
 
 /// A lying authority can keep a replaced record in use for at most this long while another is down.
@@ -30,7 +31,10 @@ pub fn assign_slots(
     let kept_entries = previous_slots.iter().map(|slot| {
         let previous = slot.entry.as_ref()?;
         let mut entry = unassigned.remove(&previous.record.identity)?;
-        if entry.weight.abs_diff(previous.weight) <= entry.weight / WEIGHT_TOLERANCE_DIVISOR {
+        let is_limited = previous.weight > entry.weight && entry.has_flag(TEST_RESULT_FLAG);
+        if entry.weight.abs_diff(previous.weight) <= entry.weight / WEIGHT_TOLERANCE_DIVISOR
+            && !is_limited
+        {
             entry.weight = previous.weight;
         }
         let is_recent_change = entry.record != previous.record

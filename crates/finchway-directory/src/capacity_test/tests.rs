@@ -105,3 +105,19 @@ fn test_of_an_excessive_claim_fills_the_line_with_a_short_queue() {
         );
     }
 }
+
+/// A busy relay's downloads keep such a queue on its downlink, and do not yield to a small window.
+#[test]
+#[should_panic(expected = "the test keeps only")]
+fn test_keeps_its_safe_rate_behind_the_queue_of_other_traffic() {
+    let (safe_rate, mut now) = (5 * MBIT, Instant::now());
+    let mut window = Window::new(2 * safe_rate, safe_rate);
+    let [idle, loaded] = [20, 45].map(Duration::from_millis);
+    for round_trip in [idle; 100].into_iter().chain([loaded; 1000]) {
+        let departure = window.record_departure(1500, now);
+        now += round_trip;
+        window.record_reply(departure, now);
+    }
+    let rate = (window.get_size() / loaded.as_secs_f64()) as u64;
+    assert!(rate >= safe_rate / 2, "the test keeps only {rate} bytes/s");
+}

@@ -47,6 +47,14 @@ impl SubscriberState {
         caches
     }
 
+    /// Returns whether only a cache can explain that the lists have expired: no authority can be asked.
+    pub(super) fn lacks_clock_source(&self) -> bool {
+        let settings = self.store.get_settings();
+        self.store.get_view().get_relay_count() == 0
+            && !(settings.authorities.iter())
+                .any(|server| self.get_access().permits_address(server.address))
+    }
+
     /// Explains a round without any server.
     pub(super) fn check_first_server(&self) -> io::Result<()> {
         if self.get_access().reachable_ports.is_empty() {

@@ -126,7 +126,9 @@ impl<'a> Rounds<'a> {
                 )) => {
                     answer_count += 1;
                     self.record_server_time(clock_offset_seconds, is_authority(&server));
-                    if is_authority(&server) || store.is_credible_cache_offset(clock_offset_seconds)
+                    if is_authority(&server)
+                        || store.is_credible_cache_offset(clock_offset_seconds)
+                        || self.state.lacks_clock_source()
                     {
                         clock_offsets.push(clock_offset_seconds);
                     }

@@ -14,9 +14,13 @@ use tokio::{
     time::Instant,
 };
 
-use super::fixture::{FixedUplink, Host, Network, wait_until};
+use super::{
+    fixture::{FixedUplink, Host, Network, wait_until},
+    synthetic::{START, Signer, create_record},
+};
 use crate::{
     TestOffer, Uplink, WeightLimit,
+    authority::weights::{Claim, assign_weights},
     capacity_test::{
         MAX_FIRST_BYTES, MAX_FIRST_TEST_BYTES, MAX_TEST_DURATION, TestGrant, TestMeter,
         answer_chunks, measure_line, measure_relay,
@@ -206,6 +210,23 @@ async fn test_by_an_authority_on_the_same_host_changes_no_rate_of_the_line() {
     let server = network.relay_hosts[0].get_server_address();
     assert!(measure_relay(&connector, server, 0).await.unwrap() > 0);
     assert_eq!(relay.uplink.tested_rate_count.load(Ordering::Relaxed), 0);
+}
+
+#[test]
+fn listed_weight_falls_to_the_tested_limit_although_it_is_within_the_tolerance() {
+    let mut claim = Claim::new(create_record(0).into(), 1_220_000);
+    let mut signer = Signer::new(&IdentityKey::generate());
+    signer.sign_entries(
+        assign_weights(std::slice::from_ref(&claim), START, true),
+        START,
+    );
+    claim.tested_rate = Some(990_000);
+    let entries = assign_weights(&[claim], START, true);
+    let list = signer.sign_entries(entries.clone(), START + 30);
+    assert_eq!(
+        list.iter_entries().next().unwrap().weight,
+        entries[0].weight
+    );
 }
 
 /// Answers at once, except for one pause.

@@ -10,7 +10,11 @@ use std::{
 };
 
 use finchway_protocol::reason::RefusalReason;
-use finchway_transport::{connection_refusal::refuse_connection, tls::Acceptor};
+use finchway_transport::{
+    access::{Access, AccessSettings},
+    connection_refusal::refuse_connection,
+    tls::{Acceptor, Connector},
+};
 use tokio::{task::JoinSet, time::sleep};
 
 use super::{
@@ -338,4 +342,24 @@ async fn client_with_expired_lists_and_no_other_server_asks_its_reserves_in_orde
     tokio::time::resume();
     wait_for_relay_count(&client, 4).await;
     last_reserve.accept().unwrap_err();
+}
+
+#[tokio::test]
+async fn client_that_can_ask_no_authority_warns_of_a_clock_on_which_all_lists_have_expired() {
+    let (network, server_time) = (Network::new(1, 3), get_unix_time() - 25 * HOUR_SECONDS);
+    let cache = &network.relay_hosts[0];
+    let _cache = serve_fixed_lists(cache, network.sign_lists(0, server_time), server_time).await;
+    let settings = AccessSettings {
+        reachable_ports: vec![cache.address.port()],
+        ..Default::default()
+    };
+    let sources = DownloadSources {
+        connector: Connector::for_client(Access::start(settings, "unused".as_ref()).unwrap()),
+        fallback_caches: vec![cache.get_server_address()],
+        ..Default::default()
+    };
+    let client = Subscriber::start_with_sources(network.settings.clone(), None, sources).unwrap();
+    wait_until("the first round has ended", || client.is_current()).await;
+    let warning = client.get_status().clock_warning.unwrap();
+    assert!(warning.contains(" s ahead of "), "{warning}");
 }

@@ -104,6 +104,28 @@ fn client_serves_streams_while_a_reload_waits_for_the_key_of_a_new_service() {
 }
 
 #[test]
+fn reload_does_not_repeat_a_failed_write_on_the_thread_that_serves_streams() {
+    let testnet = Testnet::start_minimal();
+    let client = testnet.get_node("client0");
+    let wrapper = "strace -D -f -qq --seccomp-bpf -e trace=fsync -e inject=fsync:error=EIO";
+    let process = TracedProcess(restart_under(
+        &Vec::from_iter(wrapper.split(' ')),
+        "client",
+        client,
+    ));
+    let change = "services = [{ name = 'site', ports = { 80 = '127.0.0.1:9' }, authorized_clients = ['*'] }]";
+    assert_contains(&reload_config(client, change, 1), "Input/output error");
+    let (log, main_thread) = (
+        process.0.read_log(),
+        format!(" {}] fsync(", process.0.get_pid()),
+    );
+    assert!(
+        log.contains("] fsync(") && !log.contains(&main_thread),
+        "{log}"
+    );
+}
+
+#[test]
 fn start_that_creates_files_does_not_wait_for_a_stalled_disk() {
     let testnet = Testnet::start_minimal();
     for (kind, name) in [

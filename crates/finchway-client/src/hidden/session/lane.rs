@@ -114,6 +114,8 @@ impl LaneCircuit {
 pub struct Lane {
     pub instance: OnionPublicKey,
     pub is_bulk: bool,
+    /// The lane has used a reserve guard, so it takes no further stream.
+    pub is_resume_only: bool,
     /// Best first, after [`Self::update_circuits`].
     circuits: Vec<LaneCircuit>,
     /// The primary and the standby that know of each other.
@@ -141,6 +143,7 @@ impl Lane {
         Self {
             instance,
             is_bulk,
+            is_resume_only: false,
             circuits: Vec::new(),
             pair: None,
             congested_at: None,

@@ -121,6 +121,8 @@ impl Session {
         is_bulk: bool,
     ) -> impl Iterator<Item = (LaneId, &Lane)> {
         let lanes = self.lanes.iter().map(|(id, lane)| (*id, lane));
-        lanes.filter(move |(_, lane)| lane.instance == instance && lane.is_bulk == is_bulk)
+        lanes.filter(move |(_, lane)| {
+            lane.instance == instance && lane.is_bulk == is_bulk && !lane.is_resume_only
+        })
     }
 }

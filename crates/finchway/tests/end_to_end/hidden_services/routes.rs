@@ -186,3 +186,36 @@ fn service_is_reachable_while_no_exit_is_listed() {
         b"message",
     );
 }
+
+#[test]
+fn stream_resumes_through_a_reserve_if_one_guard_is_down_and_the_other_is_full() {
+    let testnet = Testnet::start(&["--relays=12"]);
+    let [lost, full, other] = ["guard0", "guard1", "guard2"].map(|name| testnet.get_node(name));
+    let [host, visitor] = [("host", other), ("visitor", lost)].map(|(name, guard)| {
+        Node::start_with(&testnet, name, |settings| {
+            settings.paths.guards = vec![guard.identity]
+        })
+    });
+    let address = start_echo_server();
+    reload_config(
+        testnet.get_node("client0"),
+        &format!("guards = ['{}']", full.identity),
+        0,
+    );
+    let other_stream = testnet.open_stream(address);
+    assert_echoes(&other_stream, &PAYLOAD[..200_000]);
+    reload_config(full, "max_circuits = 1", 0);
+    let service = host.publish(&ServiceKey::generate(), address, None);
+    let mut stream = visitor.connect(service.get_name()).unwrap();
+    visitor.assert_echoes(&mut stream, b"before");
+
+    // Even a full guard admits a standby, so the stream must have none there.
+    send_signal(lost.pid, Signal::STOP);
+    send_signal(full.pid, Signal::STOP);
+    reload_node(&testnet, &visitor, |settings| {
+        settings.paths.guards = vec![lost.identity, full.identity];
+    });
+    kill_node(lost);
+    send_signal(full.pid, Signal::CONT);
+    visitor.assert_echoes(&mut stream, b"after");
+}
