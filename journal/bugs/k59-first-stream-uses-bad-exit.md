@@ -11,6 +11,7 @@
 - Waiting for `is_current` would not have covered the usual wake-up. That flag turns true after a *failed* round too, and a laptop's first round fails at once, before its network is up. A view therefore also counts as outdated while rounds fail and the lists are not fresh, and the pool has the failed round repeated as soon as a guard answers. A guard that answers with old lists does end the wait, or every stream would wait while the authorities are down.
 - No event told a running pool that its lists had aged, since nothing changes during a suspend. The driver now asks before each batch of events.
 - Holding the stream was not enough. The first version of the test still saw the bad exit: a new view retired the group, but left the waiting stream in it, because until now a stream had never waited beside a finished circuit.
+- Waiting for the end of the *round* was a regression, which an independent model's test of this fix found. With one authority down, a round asks the second guard for the missing list, and with that guard silent, every first stream waited the whole 10 s instead of 0.1 s. The first server's answer now ends the wait (`one_guard_ends_the_catch_up_while_the_round_waits_for_a_silent_one`).
 
 **Test.** `first_stream_uses_no_exit_that_the_pending_lists_withdraw`, `wait_for_lists_times_out_once_for_each_online_period` and `failed_round_leaves_old_lists_outdated_and_a_guard_without_newer_ones_does_not` fail without the fix. The cases now give 0 of 20 and 0 of 6.
 

@@ -90,6 +90,8 @@ struct SubscriberState {
     hosting_delay_seconds: Mutex<Option<u64>>,
     /// On the wall clock, which runs during a suspend.
     last_round_time: Mutex<Option<UnixTime>>,
+    /// Set while the round in progress has had lists from a server, on the same clock.
+    answer_time: Mutex<Option<UnixTime>>,
     /// The end of the first round since the last one in which a server sent lists.
     failing_since: Mutex<Option<Instant>>,
     overdue_round: Notify,
@@ -149,6 +151,7 @@ impl Subscriber {
             excluded_caches: Mutex::new(sources.excluded_relays),
             hosting_delay_seconds: Mutex::default(),
             last_round_time: Mutex::default(),
+            answer_time: Mutex::default(),
             failing_since: Mutex::default(),
             overdue_round: Notify::new(),
             catch_up_request: Notify::new(),
@@ -191,9 +194,12 @@ impl Subscriber {
     }
 
     /// Returns whether the next download may change the view by more than a regular update does: after a
-    /// start, a suspend or an outage. [`Self::watch_view`] reports each round that can end this.
+    /// start, a suspend or an outage. [`Self::watch_view`] reports each download that can end this.
+    ///
+    /// One server's answer suffices, since the rest of its round may wait long for others that are down.
     pub fn is_outdated(&self) -> bool {
-        !self.is_current() || self.state.has_missed_updates()
+        !self.state.is_recent(&self.state.answer_time)
+            && (!self.is_current() || self.state.has_missed_updates())
     }
 
     /// Repeats a failed round at once if the view [is outdated](Self::is_outdated), for a caller that has
@@ -263,10 +269,19 @@ impl Subscriber {
 
 impl SubscriberState {
     fn is_current(&self) -> bool {
+        self.is_recent(&self.last_round_time)
+    }
+
+    fn is_recent(&self, time: &Mutex<Option<UnixTime>>) -> bool {
         let max_age = self.store.get_max_fresh_age();
-        self.last_round_time
-            .lock()
-            .is_some_and(|time| get_unix_time().abs_diff(time) <= max_age)
+        (time.lock()).is_some_and(|time| get_unix_time().abs_diff(time) <= max_age)
+    }
+
+    fn record_answer(&self) {
+        *self.answer_time.lock() = Some(get_unix_time());
+        if !self.is_current() || self.failing_since.lock().is_some() {
+            self.store.notify_view_watchers();
+        }
     }
 
     fn has_missed_updates(&self) -> bool {
@@ -301,8 +316,10 @@ impl SubscriberState {
     /// Keeps a current node current while its round waits for servers that do not answer.
     async fn extend_currency(&self) -> Infallible {
         loop {
-            if self.is_current() {
-                *self.last_round_time.lock() = Some(get_unix_time());
+            for time in [&self.last_round_time, &self.answer_time] {
+                if self.is_recent(time) {
+                    *time.lock() = Some(get_unix_time());
+                }
             }
             sleep(self.store.timing.epoch).await;
         }
@@ -343,6 +360,7 @@ async fn follow_lists(state: Arc<SubscriberState>) {
         state.store.record_download_result(result.as_ref().err());
         let was_current = state.is_current();
         *state.last_round_time.lock() = Some(get_unix_time());
+        *state.answer_time.lock() = None;
         if !was_current || was_failing {
             state.store.notify_view_watchers();
         }

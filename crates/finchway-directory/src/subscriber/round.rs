@@ -125,6 +125,7 @@ impl<'a> Rounds<'a> {
                     },
                 )) => {
                     answer_count += 1;
+                    self.state.record_answer();
                     self.record_server_time(clock_offset_seconds, is_authority(&server));
                     if is_authority(&server)
                         || store.is_credible_cache_offset(clock_offset_seconds)

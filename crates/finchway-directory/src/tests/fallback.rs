@@ -363,3 +363,21 @@ async fn client_that_can_ask_no_authority_warns_of_a_clock_on_which_all_lists_ha
     let warning = client.get_status().clock_warning.unwrap();
     assert!(warning.contains(" s ahead of "), "{warning}");
 }
+
+#[tokio::test]
+async fn one_guard_ends_the_catch_up_while_the_round_waits_for_a_silent_one() {
+    let (network, now) = (Network::new(3, 3), get_unix_time());
+    let hosts = &network.relay_hosts;
+    let _guard = serve_fixed_lists(&hosts[0], network.sign_lists(1, now)[..2].to_vec(), now).await;
+    let _silent_guard = TcpListener::bind(hosts[1].address).unwrap();
+    let client = start_client(&network, &network.sign_lists(0, now - 100));
+    client.prefer_caches(
+        hosts[..2]
+            .iter()
+            .map(|host| host.key.get_identity())
+            .collect(),
+    );
+    wait_until("the client has caught up", || !client.is_outdated()).await;
+    assert_eq!(client.get_view().get_relay_count(), 4);
+    assert!(!client.is_current(), "the round has ended");
+}

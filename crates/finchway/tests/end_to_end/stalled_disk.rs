@@ -114,7 +114,7 @@ fn reload_does_not_repeat_a_failed_write_on_the_thread_that_serves_streams() {
         client,
     ));
     let change = "services = [{ name = 'site', ports = { 80 = '127.0.0.1:9' }, authorized_clients = ['*'] }]";
-    assert_contains(&reload_config(client, change, 1), "Input/output error");
+    assert_contains(&reload_config(client, change, 2), "Input/output error");
     let (log, main_thread) = (
         process.0.read_log(),
         format!(" {}] fsync(", process.0.get_pid()),
