@@ -19,7 +19,9 @@ That had two side effects. The check's workers recorded their start in `history_
 And for 0.1 s after the check, opening the new file for writing failed with `ETXTBSY`. A C program showed the cause: from the fifth thread on, Linux resizes the process's futex table,
 which holds its address space for a grace period of RCU (75 ms with six threads, none with four). The check therefore selects the global table.
 
-**Cost.** The handover has version 2, and version 1 is still read. Release 0.4.0 would find the inherited lock taken and leave SIGTERM blocked, so it rejects a downgrade in place, and the daemon continues.
+An independent test then found that more workers could leave no descriptor for the links on which streams resume, and that an upgrade accepted an absent address in `exit_source_addresses`, which a reload rejects. The check now covers both.
+
+**Cost.** The check needs as many free threads as the daemon has. The handover has version 2, and version 1 is still read. Release 0.4.0 would find the inherited lock taken and leave SIGTERM blocked, so it rejects a downgrade in place, and the daemon continues.
 
 **What remains.** A key or state file that is damaged within the milliseconds between the check and the start still ends the process, as does a lack of memory.
 The older test of a failed start damaged the key beforehand, which is now refused. It stops the process at `execve` instead, and damages the key then.

@@ -12,4 +12,7 @@ The quota's exact count is queued after the workers have paused, and its lock is
 The new program had waited up to 0.5 s for its own writes before it accepted links, and had called `mkdir`, which blocks on a frozen file system. It does neither now.
 A thread that is stuck elsewhere, such as in a write to a log file, [cannot be paused](k16-upgrade-aborts-exit.md), which cancels the upgrade.
 
+**A regression.** An independent test of this fix upgraded an exit whose full disk had taken neither a successor nor that successor's lists. The lists were inherited, but `network.json` was read by its path, so the new program knew no relay and all streams were reset.
+The authorities' files and the line's rates are now read through the data directory too. See `successors::successor_that_the_disk_has_not_taken_passes_to_the_next_program`.
+
 **Tests.** `upgrade_is_refused_while_a_write_stalls` and `upgrade_is_not_charged_as_a_crash` in `upgrades::faults`, and the storage crate's `paused_write_passes_to_the_next_program_even_if_the_disk_rejects_it`.

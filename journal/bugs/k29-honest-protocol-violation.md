@@ -38,5 +38,5 @@ A report whose known layers are all valid now counts as the last hop's `neighbor
 
 **Test.** `onion::a_report_of_a_hop_that_the_client_has_not_added_is_no_violation`.
 
-This may be what the service's node counted, but we did not reproduce that: 12 runs of services under faults, on builds without this fix and with the log, had no violation.
+This may be what the service's node counted, but we did not reproduce that: 11 runs of services under faults, on builds without this fix and with the log, had no violation.
 Two of them had relays at their limits of circuits and memory.

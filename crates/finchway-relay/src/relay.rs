@@ -22,6 +22,7 @@ mod uplink;
 
 use std::{
     io,
+    net::IpAddr,
     os::fd::RawFd,
     sync::{Arc, OnceLock},
 };
@@ -76,6 +77,9 @@ pub struct RelayStatus {
     /// The settings of the host that hurt the relay's users.
     #[serde(default)]
     pub host_warnings: Vec<String>,
+    /// The configured ones that are in use.
+    #[serde(default)]
+    pub exit_source_addresses: Vec<IpAddr>,
     pub data_path: DataPathStatus,
 }
 
@@ -126,7 +130,7 @@ impl Relay {
         server.admission.limit_to_proven_rate();
         enable_window_withdrawal(&server, &settings)?;
         let uplink = Arc::new(SharedUplink::new(server.data_path.clone(), quota.clone()));
-        if let Some(rates) = load_line_rates(data_directory.get_path()) {
+        if let Some(rates) = load_line_rates(&data_directory) {
             uplink.assume_rates(rates);
         }
         let publisher = Publisher::start(
@@ -207,9 +211,11 @@ impl Relay {
         if state.quota.get_level() != QuotaLevel::Available {
             admission.refusal_reason = Some(RefusalReason::Quota);
         }
+        let exit_source_addresses = state.settings.read().list_source_addresses();
         let worker_threads = state.settings.read().data_path.worker_threads;
         RelayStatus {
             admission,
+            exit_source_addresses,
             quota: state.quota.get_status(),
             exit: state.get_exit_status(),
             window_withdrawal: state.server.data_path.get_withdrawal_status(),
@@ -227,7 +233,7 @@ impl Relay {
     pub fn reload(&self, mut settings: RelaySettings) -> Result<(), DaemonError> {
         let state = &self.0;
         settings.data_path.worker_threads = state.settings.read().data_path.worker_threads;
-        settings.check_new_source_addresses(&state.settings.read())?;
+        settings.check_new_source_addresses(&state.settings.read().list_source_addresses())?;
         let exit = Exit::from_settings(&settings, &state.exit_host)?;
         enable_window_withdrawal(&state.server, &settings)?;
         state.publisher.reload(settings.to_descriptor_settings())?;

@@ -97,7 +97,8 @@ impl DataDirectory {
     pub fn take_over(path: &Path, lock_file: Option<File>, writes: Vec<PendingWrite>) -> Self {
         let lock_file = lock_file.or_else(|| {
             let lock_path = path.join(LOCK_FILE_NAME);
-            file::open_lock_file(&lock_path)
+            // The file system may have become read-only.
+            (file::open_lock_file(&lock_path).or_else(|_| File::open(&lock_path)))
                 .and_then(|file| Ok(file.try_lock().map(|()| file)?))
                 .inspect_err(|error| tracing::warn!("cannot lock {lock_path:?}: {error}"))
                 .ok()
@@ -113,8 +114,8 @@ impl DataDirectory {
         }
     }
 
-    /// Opens a running daemon's directory without its lock. State files are read, and never written.
-    pub fn open_for_dry_run(path: &Path) -> Self {
+    /// Opens a directory without its lock, which a daemon may hold. Writes are discarded.
+    pub fn open_read_only(path: &Path) -> Self {
         let state_writer = Arc::<StateWriter>::default();
         state_writer.close();
         Self {

@@ -13,7 +13,7 @@ use finchway_storage::{DataDirectory, StorageError};
 use parking_lot::Mutex;
 use tokio::{sync::watch, task::JoinSet};
 
-use super::origin::{self, Origin};
+use super::origin::Origin;
 use crate::{
     AuthorityAddress, DirectoryError, DirectorySettings, Successor,
     successor::{MAX_CHAIN_LENGTH, NetworkVersion},
@@ -65,7 +65,7 @@ pub fn load_shared_authorities(
 /// Returns whether `current_settings` are unsigned, and have other identities than at the node's last start.
 pub fn has_edited_identities(current_settings: &DirectorySettings, data_directory: &Path) -> bool {
     current_settings.successor.is_none()
-        && Origin::load(data_directory)
+        && Origin::load(&DataDirectory::open_read_only(data_directory))
             .is_some_and(|origin| !origin.has_identities(&current_settings.get_identities()))
 }
 
@@ -73,6 +73,7 @@ fn load_settings_and_origin(
     configured_settings: DirectorySettings,
     data_directory: &Path,
 ) -> Result<(DirectorySettings, Origin), StorageError> {
+    let data_directory = &DataDirectory::open_read_only(data_directory);
     let (chain, saved_origin) = (load_chain(data_directory)?, Origin::load(data_directory));
     let origin = Origin::new(&configured_settings, saved_origin.as_ref(), &chain)
         .without_initial_addresses();
@@ -81,7 +82,7 @@ fn load_settings_and_origin(
 
 /// Returns whether a successor that is saved in `data_directory` names `identity` as a predecessor.
 pub fn is_former_authority(identity: Identity, data_directory: &Path) -> bool {
-    let chain = load_chain(data_directory).unwrap_or_default();
+    let chain = load_chain(&DataDirectory::open_read_only(data_directory)).unwrap_or_default();
     chain
         .iter()
         .any(|successor| successor.predecessors.contains(&identity))
@@ -93,18 +94,10 @@ impl Network {
         data_directory: Option<Arc<DataDirectory>>,
     ) -> Result<Self, DirectoryError> {
         configured_settings.validate()?;
-        let mut chain = match &data_directory {
-            Some(directory) => {
-                // An earlier store in this process may have queued a write.
-                directory.flush_file(FILE_NAME);
-                directory.flush_file(origin::FILE_NAME);
-                load_chain(directory.get_path())?
-            }
-            None => Vec::new(),
+        let (mut chain, saved_origin) = match &data_directory {
+            Some(directory) => (load_chain(directory)?, Origin::load(directory)),
+            None => (Vec::new(), None),
         };
-        let saved_origin = data_directory
-            .as_ref()
-            .and_then(|directory| Origin::load(directory.get_path()));
         let origin = Origin::new(&configured_settings, saved_origin.as_ref(), &chain);
         if let Some(directory) = &data_directory
             && saved_origin.as_ref() != Some(&origin)
@@ -319,10 +312,10 @@ impl Network {
     }
 }
 
-fn load_chain(data_directory: &Path) -> Result<Vec<Successor>, StorageError> {
-    let path = data_directory.join(FILE_NAME);
+fn load_chain(data_directory: &DataDirectory) -> Result<Vec<Successor>, StorageError> {
+    let path = data_directory.get_path().join(FILE_NAME);
     let chain: Vec<Successor> =
-        finchway_storage::load_state(&path, FILE_VERSION)?.unwrap_or_default();
+        (data_directory.load_state(FILE_NAME, FILE_VERSION)?).unwrap_or_default();
     // Skipping it would silently return the node to replaced authorities.
     if chain
         .iter()

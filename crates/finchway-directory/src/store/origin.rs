@@ -5,7 +5,7 @@
 //! follow its next complete download. A successor has no date, so one that arrives in between may be
 //! older or newer, and the node keeps the addresses of both. The same holds for a new node's first set.
 
-use std::{collections::BTreeSet, path::Path};
+use std::collections::BTreeSet;
 
 use finchway_protocol::identity::Identity;
 use finchway_storage::DataDirectory;
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AuthorityAddress, DirectorySettings, Successor};
 
-pub const FILE_NAME: &str = "network-origin.json";
+const FILE_NAME: &str = "network-origin.json";
 const FILE_VERSION: u32 = 1;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,8 +36,9 @@ pub struct Origin {
 
 impl Origin {
     /// Damage is not fatal: every saved successor then counts as newer than the settings.
-    pub fn load(data_directory: &Path) -> Option<Self> {
-        finchway_storage::load_state(&data_directory.join(FILE_NAME), FILE_VERSION)
+    pub fn load(data_directory: &DataDirectory) -> Option<Self> {
+        data_directory
+            .load_state(FILE_NAME, FILE_VERSION)
             .inspect_err(|error| tracing::warn!("{error}"))
             .unwrap_or_default()
     }

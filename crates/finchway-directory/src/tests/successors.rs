@@ -230,6 +230,27 @@ fn new_node_keeps_its_address_beside_that_of_a_successor_before_its_first_downlo
 }
 
 #[test]
+fn successor_that_the_disk_has_not_taken_passes_to_the_next_program() {
+    let ((_, chain), host) = (create_chain(), Host::new());
+    let store = open_store(&chain[0], &host);
+    let pause = host
+        .data_directory
+        .pause_writes(std::time::Duration::MAX)
+        .unwrap();
+    assert!(
+        store
+            .network
+            .adopt_successors(&[chain[1].successor.clone().unwrap()])
+    );
+    // Every write to this directory fails.
+    let path = host.data_directory.get_path().join("absent");
+    let directory =
+        finchway_storage::DataDirectory::take_over(&path, None, pause.list_pending_writes());
+    let store = ListStore::open(chain[0].clone(), None, Some(directory.into())).unwrap();
+    assert_eq!(store.get_settings().authorities, chain[1].authorities);
+}
+
+#[test]
 fn edited_signed_file_overrides_its_own_successor_and_requires_a_restart() {
     let ((signers, first), hosts) = (create_signers(3), [Host::new(), Host::new()]);
     let (mut moved, mut edited) = (first.clone(), first.clone());

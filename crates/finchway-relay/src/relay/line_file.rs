@@ -1,12 +1,9 @@
 //! The file in which a relay keeps the rates of its line between two runs.
 
-use std::{
-    path::Path,
-    time::{Duration, SystemTime},
-};
+use std::time::{Duration, SystemTime};
 
 use finchway_directory::LineRates;
-use finchway_storage::{DataDirectory, load_state};
+use finchway_storage::DataDirectory;
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "line-rates.json";
@@ -24,8 +21,9 @@ struct SavedLine {
 }
 
 /// Returns the rates that a relay has saved in `data_directory`, unless they are stale or damaged.
-pub fn load_line_rates(data_directory: &Path) -> Option<LineRates> {
-    let saved: SavedLine = load_state(&data_directory.join(FILE_NAME), FILE_VERSION)
+pub fn load_line_rates(data_directory: &DataDirectory) -> Option<LineRates> {
+    let saved: SavedLine = data_directory
+        .load_state(FILE_NAME, FILE_VERSION)
         .inspect_err(|error| tracing::warn!("ignoring the saved rates of the line: {error}"))
         .ok()??;
     let is_plausible = [saved.rates.uplink, saved.rates.downlink]
@@ -57,12 +55,13 @@ mod tests {
     #[test]
     fn saved_rates_return_unless_they_are_stale_or_damaged() {
         let directory = tempfile::tempdir().unwrap();
+        let reader = DataDirectory::open_read_only(directory.path());
         let [uplink, downlink] = [(1_250_000, true), (100_000_000, false)]
             .map(|(rate, is_saturated)| TestedRate { rate, is_saturated });
         let rates = LineRates { uplink, downlink };
-        assert_eq!(load_line_rates(directory.path()), None);
+        assert_eq!(load_line_rates(&reader), None);
         save_line_rates(&DataDirectory::open(&directory).unwrap(), rates);
-        assert_eq!(load_line_rates(directory.path()), Some(rates));
+        assert_eq!(load_line_rates(&reader), Some(rates));
 
         let path = directory.path().join(FILE_NAME);
         let content = fs::read_to_string(&path).unwrap();
@@ -77,7 +76,7 @@ mod tests {
             (&content, ""),
         ] {
             fs::write(&path, content.replace(part, replacement)).unwrap();
-            assert_eq!(load_line_rates(directory.path()), None, "{replacement}");
+            assert_eq!(load_line_rates(&reader), None, "{replacement}");
         }
     }
 }

@@ -56,22 +56,23 @@ impl RelaySettings {
         self.details.is_gateway(self.roles)
     }
 
+    pub(super) fn list_source_addresses(&self) -> Vec<IpAddr> {
+        let addresses = self.exit_source_addresses.clone();
+        addresses.filter(|_| self.roles.exit).unwrap_or_default()
+    }
+
     /// Fails if an exit would begin to connect from an address that this host lacks. At a start, such
     /// an address may only be late.
-    pub(super) fn check_new_source_addresses(&self, previous: &Self) -> Result<(), DirectoryError> {
-        let list_addresses = |settings: &Self| {
-            let addresses = settings.exit_source_addresses.clone();
-            addresses
-                .filter(|_| settings.roles.exit)
-                .unwrap_or_default()
-        };
-        let previous_addresses = list_addresses(previous);
+    pub fn check_new_source_addresses(
+        &self,
+        previous_addresses: &[IpAddr],
+    ) -> Result<(), DirectoryError> {
         let is_missing = |address: &IpAddr| {
             !previous_addresses.contains(address)
                 && UdpSocket::bind((address.to_canonical(), 0))
                     .is_err_and(|error| error.kind() == ErrorKind::AddrNotAvailable)
         };
-        match list_addresses(self).into_iter().find(is_missing) {
+        match self.list_source_addresses().into_iter().find(is_missing) {
             Some(address) => Err(DirectoryError::InvalidSetting {
                 key: "exit_source_addresses",
                 cause: format!("has {address}, which is not an address of this host"),

@@ -74,7 +74,8 @@ impl Daemon for Relay {
             return 1;
         }
         let core_count = thread::available_parallelism().map_or(1, usize::from);
-        let (rates, data_path) = (load_line_rates(data_directory), &mut settings.data_path);
+        let rates = load_line_rates(&DataDirectory::open_read_only(data_directory));
+        let data_path = &mut settings.data_path;
         (data_path.worker_threads, data_path.min_parallel_rate) = select_workers(
             rates,
             data_path.bandwidth_rate,

@@ -97,11 +97,27 @@ pub fn describe_unsupported_kind(kind: NodeKind) -> String {
 
 /// Returns the path by which this program was started, whose symbolic links may change.
 pub fn find_binary_path() -> io::Result<PathBuf> {
-    match Path::new(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes())) {
-        // The name of a descriptor, as after an upgrade from version 1.
-        path if path.starts_with("/proc") || path.starts_with("/dev/fd") => env::current_exe(),
-        path => path::absolute(path),
+    let is_descriptor = |path: &Path| path.starts_with("/proc") || path.starts_with("/dev/fd");
+    let mut path = PathBuf::from(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes()));
+    // After an upgrade from version 1, only the first argument may still have that path.
+    if is_descriptor(&path) {
+        let program = env::current_exe()?;
+        path = (env::args_os().next().map(PathBuf::from))
+            .filter(|path| {
+                !is_descriptor(path) && path.canonicalize().is_ok_and(|path| path == program)
+            })
+            .unwrap_or(program);
     }
+    if path.is_absolute() {
+        return Ok(path);
+    }
+    // The working directory may be removed later.
+    let (mut directory, mut rest) = (env::current_dir()?, path.as_path());
+    while let Ok(next) = rest.strip_prefix("..") {
+        directory.pop();
+        rest = next;
+    }
+    path::absolute(directory.join(rest))
 }
 
 impl<D: Daemon> Service<D> {

@@ -10,7 +10,7 @@ use std::{
     },
     path::{self, Path, PathBuf},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -95,6 +95,7 @@ pub fn send_request_within(
         stream.set_read_timeout(Some(timeout))?;
         io::read_to_string(stream)
     };
+    let mut started_at = Instant::now();
     let mut connection = Some(connect_to_daemon(data_directory).map_err(explain)?);
     let pid = connection.as_ref().map(get_pid);
     for _ in 0..MAX_ATTEMPT_COUNT {
@@ -108,8 +109,13 @@ pub fn send_request_within(
             {
                 return Err(explain(cause));
             }
+            // The daemon has closed the connection at its own timeout.
+            _ if started_at.elapsed() >= timeout => {
+                return Err(explain(ErrorKind::WouldBlock.into()));
+            }
             _ => thread::sleep(RETRY_INTERVAL),
         }
+        started_at = Instant::now();
         connection =
             (connect_to_daemon(data_directory).ok()).filter(|stream| Some(get_pid(stream)) == pid);
     }

@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     io,
-    net::TcpListener,
+    net::{IpAddr, TcpListener},
     path::{self, Path, PathBuf},
     process::Stdio,
     sync::Arc,
@@ -20,11 +20,13 @@ use finchway_transport::{
     DataPathSettings,
     handover::{HANDOVER_VERSION, InheritedState, READABLE_VERSIONS},
     history_file::open_history_file,
+    listener::{count_reserved_descriptors, read_descriptor_limit},
 };
 use futures_util::FutureExt;
 use prometheus_client::registry::Registry;
 use serde::Deserialize;
 use socket2::{Domain, Socket, Type};
+use tokio::runtime;
 
 use super::{describe_unsupported_kind, get_descriptor_path};
 use crate::{
@@ -70,6 +72,12 @@ pub async fn check_binary(
         [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     match answer.strip_prefix(CHECK_ANSWER) {
         Some(snapshot) if output.status.success() => Ok(snapshot.to_owned()),
+        // A runtime aborts the process if it cannot start a thread.
+        _ if output.status.code().is_none() => bail!(
+            "its check has ended by {}: {:?}",
+            output.status,
+            message.trim()
+        ),
         _ => bail!(
             "it is no finchway that accepts the state and the configuration ({}): {:?}",
             output.status,
@@ -88,11 +96,14 @@ pub fn check_handover(arguments: CheckHandoverArguments) -> Result<String> {
     );
     use_global_futex_table();
     let snapshot = match arguments.kind {
-        NodeKind::Relay => run_dry_start::<Relay>(&arguments, |settings| {
-            (settings.listen.len(), &mut settings.data_path)
+        NodeKind::Relay => run_dry_start::<Relay>(&arguments, |settings, running| {
+            if let Some(addresses) = &running.exit_source_addresses {
+                settings.check_new_source_addresses(addresses)?;
+            }
+            Ok((settings.listen.len(), &mut settings.data_path))
         })?,
-        NodeKind::Endpoint => run_dry_start::<Endpoint>(&arguments, |settings| {
-            (settings.listen.len(), &mut settings.data_path)
+        NodeKind::Endpoint => run_dry_start::<Endpoint>(&arguments, |settings, _| {
+            Ok((settings.listen.len(), &mut settings.data_path))
         })?,
         kind => bail!(describe_unsupported_kind(kind)),
     };
@@ -107,7 +118,10 @@ pub fn check_handover(arguments: CheckHandoverArguments) -> Result<String> {
 /// `split_settings` returns the number of listeners and the data path's settings.
 fn run_dry_start<D: Daemon>(
     arguments: &CheckHandoverArguments,
-    split_settings: impl FnOnce(&mut Settings<D>) -> (usize, &mut DataPathSettings),
+    split_settings: impl for<'a> FnOnce(
+        &'a mut Settings<D>,
+        &ServerStatus,
+    ) -> Result<(usize, &'a mut DataPathSettings)>,
 ) -> Result<ConfigSnapshot> {
     let running_settings = serde_json::from_str(&arguments.fixed_settings)?;
     let mut snapshot = ConfigSnapshot::default();
@@ -120,14 +134,15 @@ fn run_dry_start<D: Daemon>(
         load_identity_key(path)?.is_some_and(|key| key.get_identity() == identity),
         "{path:?} no longer has the key of the running daemon's identity {identity}"
     );
-    let (Details::Relay { data_path } | Details::Endpoint { data_path }) = details;
+    let (Details::Relay(running) | Details::Endpoint(running)) = details;
+    let data_path = &running.data_path;
     let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
     let create_placeholders = |count| -> Result<Vec<TcpListener>> {
         let sockets = (0..count).map(|_| socket.try_clone().map(Socket::into));
         (sockets.collect::<io::Result<_>>()).context("cannot open the inherited descriptors")
     };
     let _stream_descriptors = create_placeholders(data_path.stream_count)?;
-    let (listener_count, data_path_settings) = split_settings(&mut settings);
+    let (listener_count, data_path_settings) = split_settings(&mut settings, &running)?;
     // A reader would take this process's start for the end of the running daemon.
     if let Some(history_path) = data_path_settings.history_file.take() {
         open_history_file(&history_path)?;
@@ -136,11 +151,16 @@ fn run_dry_start<D: Daemon>(
         listeners: create_placeholders(listener_count)?,
         ..InheritedState::default()
     };
-    let _control_threads = create_runtime(select_worker_threads::<D>(&config, &mut settings))?;
+    let worker_threads = select_worker_threads::<D>(&config, &mut settings);
+    let _control_threads = (worker_threads > 1)
+        .then(|| create_runtime(worker_threads))
+        .transpose()?;
     // Nothing drives this runtime.
-    let runtime = create_runtime(1)?;
+    let runtime = runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
     let _context = runtime.enter();
-    let data_directory = Arc::new(DataDirectory::open_for_dry_run(path));
+    let data_directory = Arc::new(DataDirectory::open_read_only(path));
     D::take_over(
         settings,
         data_directory,
@@ -149,6 +169,14 @@ fn run_dry_start<D: Daemon>(
     )
     .now_or_never()
     .expect("a takeover waits for no task")?;
+    let (limit, connection_count) = (
+        read_descriptor_limit(),
+        data_path.stream_count + data_path.link_count,
+    );
+    ensure!(
+        worker_threads == 1 || connection_count + count_reserved_descriptors() <= limit,
+        "with worker_threads = {worker_threads}, the descriptor limit of {limit} has no room for {connection_count} streams and links"
+    );
     Ok(snapshot)
 }
 
@@ -163,11 +191,19 @@ struct RunningDaemon {
 #[derive(Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Details {
-    Relay { data_path: StreamCount },
-    Endpoint { data_path: StreamCount },
+    Relay(ServerStatus),
+    Endpoint(ServerStatus),
 }
 
 #[derive(Deserialize)]
-struct StreamCount {
+struct ServerStatus {
+    data_path: ConnectionCounts,
+    /// Absent at an endpoint, and in release 0.4.0.
+    exit_source_addresses: Option<Vec<IpAddr>>,
+}
+
+#[derive(Deserialize)]
+struct ConnectionCounts {
     stream_count: usize,
+    link_count: usize,
 }

@@ -4,7 +4,7 @@ use std::{
     fs,
     io::{ErrorKind, Write},
     net::{TcpListener, TcpStream},
-    os::unix::fs::symlink,
+    os::unix::{fs::symlink, net::UnixListener},
     path::PathBuf,
     process::Command,
     thread,
@@ -228,7 +228,9 @@ fn upgrade_is_refused_if_the_start_would_fail_or_change_the_identity() {
         assert_refusal(file_name);
         fs::remove_file(get_data_path(exit, file_name)).unwrap();
     }
-    edit_config(exit, "history_file = '/'");
+    edit_config(exit, "exit_source_addresses = ['192.0.2.77']");
+    assert_refusal("not an address of this host");
+    edit_config(exit, "exit_source_addresses = []\nhistory_file = '/'");
     assert_refusal("cannot open history_file");
     assert_echoes(&stream, b"still open");
 }
@@ -410,4 +412,43 @@ fn check_records_no_start_in_the_history() {
     });
     assert_eq!(count_events("\"started\""), 2);
     assert_echoes(&stream, b"still open");
+}
+
+#[test]
+fn upgrade_is_refused_if_further_workers_would_take_the_descriptors_of_links() {
+    let testnet = Testnet::start_minimal();
+    let (exit, server) = (testnet.get_node("exit0"), start_echo_server());
+    let streams = [(); 50].map(|()| testnet.open_stream(server));
+    wait_until("the exit has counted the streams", || {
+        fetch_status(exit)["relay"]["data_path"]["stream_count"] == 50
+    });
+    run_script(&format!("prlimit --pid {} --nofile=200", exit.pid));
+    edit_config(exit, "worker_threads = 36");
+    assert_contains(
+        &create_upgrade_command(exit).read_error(1),
+        "has no room for",
+    );
+    assert_echoes(&streams[0], b"still open");
+}
+
+#[test]
+fn request_that_times_out_is_not_repeated() {
+    let directory = tempfile::tempdir().unwrap();
+    let config_path = directory.path().join("relay.toml");
+    fs::write(&config_path, "data_directory = '.'").unwrap();
+    let listener = UnixListener::bind(directory.path().join("status.sock")).unwrap();
+    let mut command = BackgroundProcess::spawn(
+        Command::new(FINCHWAY)
+            .args(["reload", "--config"])
+            .arg(config_path),
+    );
+    let (connection, _) = listener.accept().unwrap();
+    // A daemon closes the connection at its own timeout, which is as long as the command's.
+    send_signal(command.get_pid(), Signal::STOP);
+    thread::sleep(Duration::from_secs(3));
+    drop(connection);
+    assert!(!command.stop(Signal::CONT).success());
+    assert_contains(&command.read_log(), "did not answer within");
+    listener.set_nonblocking(true).unwrap();
+    assert!(listener.accept().is_err());
 }
