@@ -43,6 +43,9 @@ Each failed without its part of the fix, except the download with the privilege.
 
 The first two versions of the engine's test passed without the fix. Its servers had closed before their first turn, and then its buffers were too empty to retain anything.
 
+The proxy's test first marked the request's last byte, and failed in one run of four. Probably Tokio takes the short read at the mark for an empty socket, and waits for the next event.
+That can still delay a proxy request, or a plain HTTP one, that contains an urgent byte. It cannot affect a stream's data.
+
 ## Cost
 
 One `setsockopt` per connection. A turn that meets a mark opens two first flights instead of a narrow window, which is charged when it arrives.

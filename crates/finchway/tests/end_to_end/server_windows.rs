@@ -232,13 +232,13 @@ fn downloads_with_urgent_bytes_keep_their_data_and_ending_without_the_privilege(
     run_in_namespaces(|| check_urgent_downloads(false));
 }
 
-/// The request's last byte stands for any that arrives before a worker has the socket.
+/// The request's first byte stands for any that arrives before a worker has the socket.
 #[test]
 fn the_proxy_reads_urgent_bytes_from_the_start_of_a_connection() {
     let (address, testnet) = (start_echo_server(), Testnet::start_minimal());
-    let stream = testnet.connect_to_proxy();
-    let head = format!("CONNECT {address} HTTP/1.1\r\n\r\n");
-    (SockRef::from(&stream).send_out_of_band(head.as_bytes())).unwrap();
+    let mut stream = testnet.connect_to_proxy();
+    SockRef::from(&stream).send_out_of_band(b"C").unwrap();
+    write!(stream, "ONNECT {address} HTTP/1.1\r\n\r\n").unwrap();
     assert_contains(&read_http_head(&stream).unwrap(), " 200 ");
 }
 

@@ -101,7 +101,7 @@ fn inherited_transfers_continue_only_by_leases() {
         exit.circuit_rate = ENDLESS;
         let (utilization, max_queue) = exit.measure_second();
         assert!(
-            utilization > 0.5 && max_queue < 100.0,
+            utilization > 0.5 && max_queue < 20.0,
             "{utilization}, {max_queue} ms, has_privilege {has_privilege}"
         );
     }
