@@ -33,6 +33,16 @@ The first figure of each cell is from before the last change. The runs with 6 an
 
 Calls beside downloads are unchanged. `symmetric-50:call` has an excess p99 of 6.9 to 7.0 ms against 6.0 to 6.9 before, for its worst low-rate workload, in three seeds of virtual time on Linux 6.12.
 
+One flow between namespaces, with 1,200 bytes and about 4,000 datagrams a second, in six alternating runs on a machine with a load of 50. The new build lacked link-time optimization, which the old one had.
+
+| | Before | After |
+|---|--:|--:|
+| The exit's CPU time per datagram to the server, µs | 49 to 88 | 65 to 85 |
+| From the server | 48 to 71 | 42 to 64 |
+| Median round trip of an idle flow, ms | 1.2 to 1.8 | 1.4 to 2.4 |
+
+The round trip was longer in each pair, by 0.1 to 0.6 ms. We did not separate the change from the build.
+
 **Test.** `datagrams_and_their_headers_stay_within_bandwidth_rate` fails without the fix.
 
 **Limits.** UDP has no round trip that would reveal a server on the exit's LAN, so datagrams to one count toward the uplink. Answers are not paced by the downlink, since only closing a flow can slow its server.

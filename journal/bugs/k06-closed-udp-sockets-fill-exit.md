@@ -21,3 +21,12 @@ Giving flows no stream lease at all was rejected on paper: each backlogged flow 
 **Tests.** `idle_flows_yield_to_streams` and `flows_under_run_end_with_their_sockets` fail without the fixes.
 
 **Cost.** At a full exit, an idle session such as mosh's can lose its source port, and its server's datagrams until the next heartbeat.
+
+## Flows in use: partly open
+
+An independent model's test of that fix offered 10 Mbit/s in 200 flows to an exit of 4 Mbit/s. Another client lost 30 to 36 of 113 to 141 TCP connections, against 38 of 70 in 0.4.0.
+The first client had spread its flows over dozens of circuits, most of them with under 16. So now any flow yields to TCP while flows are most of the streams (`flows_in_use_on_many_circuits_yield_half_of_the_streams_to_tcp`).
+
+That closes a real gap, but it was not the main cause. With the [shares of small hops](k09-client-fills-small-hop.md), 7 of 141 failed in one run, and with this rule too, 0, 4 and 11 of 143.
+The exit counted 37 to 276 refusals for `interactive_load`, and by reading, it rejects a stream on a spare circuit as `overloaded` for those. The client had built over 850 circuits in 45 s in the runs that failed.
+Its pool takes a flow that drops most of its datagrams for a session, and moves it to a new circuit, whose first 48 KiB no share counts. The next step is to let such a flow declare its backlog at the client. We had no time for it.

@@ -405,7 +405,11 @@ impl Admission {
             let decision = policy::decide_admission(&capacity, &usage, class);
             if !(decision.is_err_and(|refusal| class.may_evict_flow(refusal.reason))
                 && eviction_count < MAX_EVICTIONS_PER_REQUEST
-                && self.flows.evict_flow(class == RequestClass::Flow, now))
+                && self.flows.evict_flow(
+                    class == RequestClass::Flow,
+                    usage.streams.get_used_count(),
+                    now,
+                ))
             {
                 break (capacity, usage, decision);
             }

@@ -19,7 +19,8 @@ use super::{Holder, Lease};
 /// A flow without a datagram for this long yields to any request. Most queries have their answer sooner.
 const IDLE_DURATION: Duration = Duration::from_secs(2);
 
-/// The flows of a circuit with more also yield to TCP while they are in use. A call has fewer.
+/// The flows of a circuit with more also yield to TCP while they are in use. A call has fewer. A client
+/// can spread its flows over circuits, so the same applies to all flows once they are most of the streams.
 const MAX_PROTECTED_FLOWS: usize = 16;
 
 /// No list is empty.
@@ -54,9 +55,7 @@ impl FlowTable {
         let is_evictable = |count, is_idle| {
             own_count == 0 || count > own_count + 1 || (is_idle && count >= own_count)
         };
-        if by_circuit.values().map(Vec::len).sum::<usize>() >= capacity
-            && !evict_flow(by_circuit, is_evictable, now)
-        {
+        if count_flows(by_circuit) >= capacity && !evict_flow(by_circuit, is_evictable, now) {
             return None;
         }
         let flow = Arc::new(Flow {
@@ -72,12 +71,16 @@ impl FlowTable {
         })
     }
 
-    /// Makes room for another request. Returns false if no flow yields to it.
-    pub fn evict_flow(&self, is_for_flow: bool, now: Instant) -> bool {
+    /// Makes room for another request at an exit with `stream_count` streams, which include the flows.
+    /// Returns false if no flow yields to it.
+    pub fn evict_flow(&self, is_for_flow: bool, stream_count: usize, now: Instant) -> bool {
+        let by_circuit = &mut *self.by_circuit.lock();
+        let is_majority = count_flows(by_circuit) > MAX_PROTECTED_FLOWS.max(stream_count / 2);
         // Flows that are in use would otherwise replace each other with each datagram.
-        let is_evictable =
-            |count, is_idle| is_idle || (!is_for_flow && count > MAX_PROTECTED_FLOWS);
-        evict_flow(&mut self.by_circuit.lock(), is_evictable, now)
+        let is_evictable = |count, is_idle| {
+            is_idle || (!is_for_flow && (is_majority || count > MAX_PROTECTED_FLOWS))
+        };
+        evict_flow(by_circuit, is_evictable, now)
     }
 }
 
@@ -99,6 +102,10 @@ impl Drop for FlowSlot {
     fn drop(&mut self) {
         remove_flow(&mut self.table.by_circuit.lock(), self.circuit, &self.flow);
     }
+}
+
+fn count_flows(by_circuit: &FlowLists) -> usize {
+    by_circuit.values().map(Vec::len).sum()
 }
 
 /// Evicts the least recently used flow of the circuits that have the most. `is_evictable` takes the
@@ -197,7 +204,7 @@ mod tests {
         });
         let count_evictions = |is_for_flow, now| {
             (0..100)
-                .filter(|_| table.evict_flow(is_for_flow, now))
+                .filter(|_| table.evict_flow(is_for_flow, 100, now))
                 .count()
         };
         assert_eq!(count_evictions(true, now), 0);
@@ -205,6 +212,20 @@ mod tests {
         assert_eq!(
             count_evictions(true, now + IDLE_DURATION),
             2 + MAX_PROTECTED_FLOWS
+        );
+    }
+
+    #[test]
+    fn flows_in_use_on_many_circuits_yield_half_of_the_streams_to_tcp() {
+        let (table, now) = (FlowTable::default(), Instant::now());
+        let acquire_slot = |_| table.acquire_slot(Holder::create_unique(), usize::MAX, now);
+        let _slots = Vec::from_iter((0..100).map(acquire_slot));
+        assert!(!table.evict_flow(true, 100, now));
+        assert_eq!(
+            (0..100)
+                .filter(|_| table.evict_flow(false, 100, now))
+                .count(),
+            50
         );
     }
 }
