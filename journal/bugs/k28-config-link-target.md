@@ -10,6 +10,6 @@
 | Link the target's `data_directory` to the real one | Rejected. The second of those nodes would then be refused |
 | **Leave a hidden symbolic link to the data directory beside the target** | Chosen. Only a start through the target reads it, and only if that would create an identity |
 
-The start is then refused with the cause, as in the opposite order. If the daemon cannot write to the target's directory, there is no such record.
+A relay also leaves it after an upgrade, since release 0.4.0 did not. The start is then refused with the cause, as in the opposite order. If the daemon cannot write to the target's directory, there is no such record.
 
 **Test.** `startup_errors::target_of_a_linked_config_creates_no_second_identity`.

@@ -380,6 +380,11 @@ async fn start_services<D: Daemon>(
     notify_service_manager(&[NotifyState::Ready]);
     if let Some(takeover) = takeover {
         takeover.requester.report_success();
+        // Release 0.4.0 has left no record, and streams must not wait for the disk.
+        let service = service.clone();
+        tokio::spawn(run_on_thread(move || {
+            service.startup_config.record_data_directory()
+        }));
     }
     Ok(service)
 }
