@@ -18,7 +18,6 @@ An upgrade had the same effect. Inherited transfers started as idle, and an idle
 - Until 3 s after a queue of 50 ms, an exit without the privilege locks its buffers and defers restorations, the latter for at most 30 s.
 - An inherited stream with unread bytes or a narrow window starts as receiving, and the first 3 s count as congested.
 - A first window is limited like an answer's while the downlink is loaded.
-- The exit remembers a server that has filled a first flight unasked. Connections to it wait until their first windows fit half of the downlink.
 
 ## What failed
 
@@ -36,14 +35,17 @@ The prototype's figures:
 We expected the limit on first windows to remove the trigger. It does for a distant server. A near one has sent over a first flight before the worker sees the socket, and a trace showed 52 kB for each open,
 with 2 to 5 turns in 200 ms for all running downloads. Those stalled for up to 11 s. So only the connection itself can wait.
 
-We did not space all connections by the mean of recent first windows, because one user's server would then delay everybody's connections. The same holds for a table by port.
-The table by address and port reveals a little, which the threat model states.
+**Making it wait** was commit `0da4300c`, and is removed. The exit remembered each address and port that had sent a first flight unasked, and spaced connections to those to half of the downlink. The case's stalls fell to 5 s.
+But an independent test showed that this was a queue without a bound, shared by all such servers, which charged a greeting of 15 kB as a whole window. 115 of 200 connections timed out, and another user waited 14 s.
+A wait with a bound only delays the overload, and the table revealed who had been contacted. Refusing such streams is the option that we have not tried.
 
 ## Tests
 
-`ingress::tests::congestion` has one for the lock and the deferral, one for the deferral's bound, two for first windows and one for an upgrade.
+`ingress::tests::congestion` has one for the lock and the deferral, one for the deferral's bound, one for first windows and one for an upgrade.
 
 ## Results
+
+These were measured with that wait, which acts only in the case and in the greetings.
 
 | | Before | After |
 |---|---|---|
@@ -64,6 +66,6 @@ The runs of 30 greetings cut 0 to 15 each, so that difference is about 1.3 stand
 **P4 after an upgrade of a full exit.** Rebuilding the circuits brings about 3 kB for each stream over the downlink, which took 0.6 s for 160. Turns get almost nothing meanwhile, and a stream may already have waited 0.4 s for its turn.
 
 **P4 at a full exit without the privilege.** Linux closes a window below a sixteenth of the buffer, and the buffer must hold two first flights. In the case, a retaining turn thus brought about 4 kB, and a round of 280 took 2 s.
-The released version has the same 2 s if the streams open slowly enough to avoid its congestion. While they open, gaps reach 5 s.
+The released version has the same 2 s if the streams open slowly enough to avoid its congestion.
 
-**The wait for a connection** begins only once a server has answered. Hundreds of simultaneous connections to it still overflow the downlink once.
+**The trigger.** Near servers that speak first still take their first windows without a lease. While such streams open faster than the line carries them, running downloads stall for up to 11 s.

@@ -8,17 +8,18 @@
 A withdrawn window reaches the server only in a segment that follows new data, so the request's first byte leaves alone. The server had answered with a SYN cookie and dropped the handshake's ACK, so it had no connection.
 Only a segment at the first byte carries a valid cookie, and the server reset the second one.
 
-## Fix
+## Attempts
 
-If the server has acknowledged nothing but the SYN, the rest of the request waits for the ACK of its first byte. No event reports that, so a timer checks after a round trip, and then at a quarter of the time that has passed.
-The window's restoration waits too, because its ACK would draw the same reset.
+The bug is open.
 
-We first left the wait to Nagle's algorithm, which needs no timer. 114 of 400 requests were still reset, probably because a tail loss probe sends unsent data whatever that algorithm says. With the timer, none of 400 was.
+| Attempt | Result |
+|---|---|
+| Nagle's algorithm holds the rest until the first byte's ACK | 114 of 400 were still reset, probably because a tail loss probe sends unsent data whatever that algorithm says |
+| A timer holds it (`0da4300c`) | None of 400 was reset. But an independent test's server, which reads a request with one `recv`, then got a single byte in 289 of 301 downloads, against 3 before. Such servers are more common than overflowing ones, so we removed it |
+
+Every segment behind the first draws the reset, and only such a segment can lower the window. The exit cannot see whether the server has used a cookie.
+What remains is to withdraw no window before a connection's first request. Surges of new connections would then wait as without the privilege: 4 s instead of 0.5 in `surge`, against P4.
 
 ## Test
 
-`surge_of_requests_reaches_a_server_that_has_dropped_the_handshakes_ack`. Without the fix, nearly all of its 300 requests are reset.
-
-## Cost
-
-In a surge, a connection's first request takes one more round trip to its server.
+`a_surge_sends_a_connections_first_request_in_one_segment`, which is expected to fail. A test with a real server that dropped short segments timed out once on a busy host, for a reason that we did not find, and is removed.

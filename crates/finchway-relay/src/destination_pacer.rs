@@ -1,7 +1,6 @@
 //! Keeps the packets that open and close streams, which bypass the scheduler, within `bandwidth_rate`.
 //!
 //! Without that setting nothing is charged, since a destination on the LAN would inflate the uplink estimate.
-//! A connection to a server that fills its first window unasked also waits for the downlink.
 
 use std::{net::SocketAddr, sync::Arc};
 
@@ -25,10 +24,6 @@ const QUERY_HEADER_BYTES: usize = 60;
 /// ACKs for the same connections stay well below half.
 const MAX_CEILING_SHARE: f64 = 0.3;
 
-/// The share of the downlink for servers that fill their first window unasked. The rest gives a full exit's
-/// running transfers their turn in every second.
-const MAX_PUSH_SHARE: f64 = 0.5;
-
 const BURST_SECONDS: f64 = 0.1;
 
 /// A clone shares the budget. The default has no uplink, and never waits.
@@ -37,23 +32,14 @@ pub struct DestinationPacer {
     data_path: Option<DataPath>,
     /// Counts seconds of [`MAX_CEILING_SHARE`]. Callers wait for this lock in their order of arrival.
     budget: Arc<Mutex<TokenBucket>>,
-    /// The same for [`MAX_PUSH_SHARE`].
-    push_budget: Arc<Mutex<TokenBucket>>,
 }
 
 impl Default for DestinationPacer {
     fn default() -> Self {
-        let create_budget = || {
-            Arc::new(Mutex::new(TokenBucket::new(
-                1.0,
-                BURST_SECONDS,
-                Instant::now().into_std(),
-            )))
-        };
+        let budget = TokenBucket::new(1.0, BURST_SECONDS, Instant::now().into_std());
         Self {
             data_path: None,
-            budget: create_budget(),
-            push_budget: create_budget(),
+            budget: Arc::new(Mutex::new(budget)),
         }
     }
 }
@@ -72,12 +58,6 @@ impl DestinationPacer {
 
     /// Waits until a connection to `address` may start, and charges its SYN.
     pub async fn reserve_connection(&self, address: SocketAddr) {
-        if let Some(data_path) = &self.data_path
-            && let Some(seconds) =
-                (data_path.get_downlink()).predict_push_seconds(address, Instant::now().into_std())
-        {
-            take_seconds(&self.push_budget, seconds / MAX_PUSH_SHARE).await;
-        }
         self.wait_for_budget(
             address,
             SYN_WIRE_BYTES + CONNECTION_WIRE_BYTES + count_ipv6_bytes(address, 4),
@@ -111,8 +91,13 @@ impl DestinationPacer {
         let Some((_, ceiling)) = self.find_ceiling(address) else {
             return;
         };
+        let mut budget = self.budget.lock().await;
+        let now = Instant::now().into_std();
+        if budget.get_tokens(now) < 0.0 {
+            sleep_until(budget.compute_ready_time(0.0, now).into()).await;
+        }
         let seconds = byte_count as f64 / (MAX_CEILING_SHARE * ceiling as f64);
-        take_seconds(&self.budget, seconds).await;
+        budget.charge_tokens(seconds, Instant::now().into_std());
     }
 
     fn charge_bytes(&self, address: SocketAddr, byte_count: usize) {
@@ -126,16 +111,6 @@ impl DestinationPacer {
         let uplink = self.data_path.as_ref()?.get_uplink();
         (!address.ip().to_canonical().is_loopback()).then_some((uplink, uplink.get_ceiling()?))
     }
-}
-
-/// Waits until `budget` has no debt, and then charges it.
-async fn take_seconds(budget: &Mutex<TokenBucket>, seconds: f64) {
-    let mut budget = budget.lock().await;
-    let now = Instant::now().into_std();
-    if budget.get_tokens(now) < 0.0 {
-        sleep_until(budget.compute_ready_time(0.0, now).into()).await;
-    }
-    budget.charge_tokens(seconds, Instant::now().into_std());
 }
 
 /// Returns by how much the headers of `packet_count` packets to `address` exceed those of IPv4.

@@ -19,7 +19,7 @@ use super::{
     stream_input::STARVED_BYTES,
     window_size::WindowSize,
 };
-use crate::{SocketIo, table::StreamKey, timer::TIMER_RESOLUTION};
+use crate::{SocketIo, table::StreamKey};
 
 /// A server within this round trip gets ACKs while it is still in one write. Behind a veth pair, one
 /// took up to 0.3 ms to send 60 kB.
@@ -84,13 +84,11 @@ pub(super) struct ServerFlow {
     pub turn_at: Option<Instant>,
     /// The window that the next write advertises in place of a withdrawn one.
     pub narrowed_bytes: Option<usize>,
-    /// See [`Self::hold_remainder`].
-    pub ack_check_at: Option<Instant>,
     /// The bytes that have arrived since the latest request.
     pub answer_bytes: usize,
     /// The answer is below one segment. That leaves a narrowed window full, but needs no turn.
     pub has_short_answer: bool,
-    /// The server has had no request, and has sent less than a first flight. Its window has no lease.
+    /// The server still has the handshake's window, which no request or turn has leased.
     pub has_handshake_window: bool,
     /// When a narrowed window is restored, unless more arrives.
     pub restore_at: Option<Instant>,
@@ -135,7 +133,6 @@ impl ServerFlow {
             grant_bytes: None,
             turn_at: None,
             narrowed_bytes: None,
-            ack_check_at: None,
             answer_bytes: 0,
             has_short_answer: false,
             has_handshake_window: true,
@@ -160,7 +157,7 @@ impl ServerFlow {
         matches!(
             self.state,
             FlowState::RequestHeld | FlowState::Withdrawing { .. }
-        ) || self.ack_check_at.is_some()
+        )
     }
 
     /// Returns the time after which a server that has not used its window has nothing to send.
@@ -169,36 +166,6 @@ impl ServerFlow {
             self.refills.get_min_rtt() + RESPONSE_TIMEOUT
         } else {
             self.refills.get_timeout()
-        }
-    }
-
-    /// Holds all but the first byte of a request until the server has acknowledged that. A server that has
-    /// answered with a SYN cookie may have no connection yet, and resets any later segment, even an empty one.
-    pub fn hold_remainder(&mut self) {
-        if let FlowState::AwaitingResponse { released_at, .. } = self.state {
-            self.ack_check_at = Some(released_at + self.refills.get_min_rtt() + TIMER_RESOLUTION);
-            self.restore_at = None;
-        }
-    }
-
-    /// Ends [`Self::hold_remainder`] if the ACK has arrived, which raises no event.
-    pub fn check_for_ack(&mut self, buffer: &ReceiveBuffer, socket: &dyn SocketIo, now: Instant) {
-        let (Some(check_at), FlowState::AwaitingResponse { released_at, .. }) =
-            (self.ack_check_at.take(), &mut self.state)
-        else {
-            return;
-        };
-        if let Ok(1..) = socket.count_unacknowledged_bytes() {
-            let interval = ((now - *released_at) / 4).max(TIMER_RESOLUTION);
-            self.ack_check_at = Some(if check_at > now {
-                check_at
-            } else {
-                now + interval
-            });
-        } else {
-            *released_at = now;
-            self.idle_at = now + self.get_idle_timeout();
-            self.await_silence(buffer, now);
         }
     }
 

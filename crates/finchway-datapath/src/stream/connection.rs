@@ -226,17 +226,11 @@ impl Connection {
             return 0;
         }
         if limit > 1 && !front.is_empty() && self.input.prepare_write(&*self.io) {
-            return match self.write_once((front, &[]), 1) {
-                1 if !self.input.is_request_held() => {
-                    1 + self.write_once((&front[1..], back), limit - 1)
-                }
-                byte_count => byte_count,
+            return match self.write_data((front, &[]), 1) {
+                0 => 0,
+                _ => 1 + self.write_data((&front[1..], back), limit - 1),
             };
         }
-        self.write_once((front, back), limit)
-    }
-
-    fn write_once(&mut self, (front, back): (&[u8], &[u8]), limit: usize) -> usize {
         let front = &front[..front.len().min(limit)];
         let back = &back[..back.len().min(limit - front.len())];
         match allow_would_block(self.io.write(&[IoSlice::new(front), IoSlice::new(back)])) {

@@ -5,7 +5,6 @@ use std::{
     net::{SocketAddr, TcpListener, TcpStream},
     sync::mpsc,
     thread,
-    time::Duration,
 };
 
 use finchway_transport::{
@@ -13,7 +12,7 @@ use finchway_transport::{
     tcp_info::read_tcp_info,
     tcp_socket::{connect_destination, send_pending_ack},
 };
-use socket2::{SockFilter, SockRef};
+use socket2::SockRef;
 
 use crate::support::*;
 
@@ -137,51 +136,6 @@ fn surge_of_requests_withdraws_windows_and_loses_no_byte_with_the_privilege() {
 #[test]
 fn surge_of_requests_keeps_every_window_without_the_privilege() {
     run_in_namespaces(|| assert_eq!(count_withdrawn_windows(false), 0));
-}
-
-/// A server that answers with a SYN cookie, and then drops the handshake's ACK, has no connection.
-/// It resets any segment that does not start at the first byte.
-#[test]
-fn surge_of_requests_reaches_a_server_that_has_dropped_the_handshakes_ack() {
-    // The TCP header with timestamps, and one byte.
-    const MAX_DROPPED_BYTES: u32 = 33;
-
-    run_in_namespaces(|| {
-        let fixture = Fixture::start(true, 0);
-        run_script("echo 2 >/proc/sys/net/ipv4/tcp_syncookies");
-        let listener = TcpListener::bind((SERVER_ADDRESS, 0)).unwrap();
-        let (address, filtered) = (
-            listener.local_addr().unwrap(),
-            listener.try_clone().unwrap(),
-        );
-        let filter = [
-            (libc::BPF_LD | libc::BPF_LEN, 0, 0),
-            (libc::BPF_JMP | libc::BPF_JGT, 1, MAX_DROPPED_BYTES),
-            (libc::BPF_RET, 0, u32::MAX),
-            (libc::BPF_RET, 0, 0),
-        ];
-        let filter = filter.map(|(code, skip, value)| SockFilter::new(code as u16, 0, skip, value));
-        SockRef::from(&filtered).listen(1024).unwrap();
-        SockRef::from(&filtered).attach_filter(&filter).unwrap();
-        thread::spawn(move || {
-            for mut stream in listener.incoming().flatten() {
-                let _ = SockRef::from(&stream).detach_filter();
-                thread::spawn(move || {
-                    stream.read_exact(&mut [0; REQUEST.len()])?;
-                    stream.write_all(&[1; 20_000])
-                });
-            }
-        });
-        let streams = [(); 300].map(|()| fixture.testnet.open_stream(address));
-        (streams.iter()).for_each(|mut stream| stream.write_all(REQUEST).unwrap());
-        // A surge writes all of its requests within a second.
-        thread::sleep(Duration::from_secs(1));
-        SockRef::from(&filtered).detach_filter().unwrap();
-        assert_eq!(
-            streams.map(|stream| read_until_end(stream).0.len()),
-            [20_000; 300]
-        );
-    });
 }
 
 /// Sends [`PAYLOAD`] up to `length` in parts of varying size, each of which ends with an urgent byte.

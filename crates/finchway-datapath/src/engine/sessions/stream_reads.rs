@@ -64,11 +64,6 @@ impl Sessions {
             key
         } else if let Some(key) = servers.pop_due_stream(context.now) {
             self.prefetch_stream(key, forwarder);
-            let connection = (self.streams.get(key)).and_then(|stream| stream.connection.as_ref());
-            if connection.is_some_and(|connection| connection.input.is_request_held()) {
-                self.deliver_stream_data(key, forwarder, context);
-                return true;
-            }
             key
         } else {
             return false;

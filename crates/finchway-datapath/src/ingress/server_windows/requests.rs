@@ -33,7 +33,6 @@ impl ServerWindows {
         let (Some(flow), buffer) = (&mut input.flow, &mut input.buffer) else {
             return;
         };
-        flow.check_for_ack(buffer, socket, now);
         let pause = (flow.active_at.replace(now)).map_or(IDLE_DURATION, |time| now - time);
         let follows_narrowed_answer = flow.record_request(buffer);
         match flow.state {

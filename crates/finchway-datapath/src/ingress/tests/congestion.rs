@@ -1,7 +1,5 @@
 //! Windows that open without a lease neither start nor sustain a queue on the downlink.
 
-use finchway_scheduler::TestedRate;
-
 use super::server_model::{ENDLESS, Exit, RATE};
 use crate::ingress::receive_buffer::FIRST_FLIGHT_BYTES;
 
@@ -67,26 +65,6 @@ fn servers_that_speak_first_get_no_larger_first_window_without_the_privilege() {
             "{max_queue} ms, has_privilege {has_privilege}"
         );
     }
-}
-
-#[test]
-fn connections_wait_only_for_a_server_that_has_filled_its_first_window_unasked() {
-    let mut exit = Exit::new();
-    let tested_rate = TestedRate {
-        rate: RATE as u64,
-        is_saturated: true,
-    };
-    exit.shared_downlink.assume_rate(tested_rate, exit.now);
-    // Only such a socket has a peer's address.
-    exit.wire_settings.is_loopback = true;
-    let predict_seconds = |exit: &Exit| {
-        (exit.shared_downlink).predict_push_seconds(([127, 0, 0, 1], 1).into(), exit.now)
-    };
-    exit.send_request(2, ENDLESS);
-    exit.run_for(500);
-    assert_eq!(predict_seconds(&exit), None);
-    open_pushing_streams(&mut exit, 1, 500);
-    assert!(predict_seconds(&exit).unwrap() > 57_000.0 / RATE);
 }
 
 #[test]

@@ -349,3 +349,17 @@ fn requests_add_no_windows_beyond_the_memory_share_of_a_reader_that_has_stopped(
         );
     }
 }
+
+/// A server that has answered with a SYN cookie, and has dropped the handshake's ACK, resets a second segment.
+#[test]
+#[should_panic(expected = "first requests were split")]
+fn a_surge_sends_a_connections_first_request_in_one_segment() {
+    let mut exit = Exit::with_privilege(true);
+    let keys = [(); 300].map(|()| exit.send_request(10, ENDLESS));
+    exit.run_for(1000);
+    let split_count = (keys
+        .iter()
+        .filter(|&&key| exit.streams[key].is_request_split))
+    .count();
+    assert_eq!(split_count, 0, "first requests were split");
+}
