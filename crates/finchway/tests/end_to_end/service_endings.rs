@@ -231,7 +231,7 @@ fn remaining_key_reaches_a_service_while_that_replaces_its_gateways() {
     let (visitor, host) = (&testnet.manifest.clients[0], &testnet.manifest.clients[1]);
     let service = PrivateService::start(visitor, host);
     // The new listening circuits and uploads then take seconds.
-    reload_config(host, "bandwidth_rate = '100 kbit/s'", 0);
+    reload_config(host, "bandwidth_rate = '64 kbit/s'", 0);
     service.authorize_keys(host, &[&service.visitor_key]);
     assert_echoes(&testnet.open_stream(&service.destination), b"message");
 }
