@@ -24,6 +24,19 @@ The client's rule did not suffice unchanged at a far end:
 **Figures.** Both transfers complete with an end of file, with SIGTERM to the client and to `serve` (one run each).
 
 **Cost.** A stop with idle streams takes about 2 s instead of 1 s. With a stalled upload, or a visitor that went offline in the last minute, it takes 25 s.
-If the visitor's route stalls in the very second of the stop, the service takes the silence for the end of the upload.
 
-**Tests.** `finished_transfers_outlast_the_stop_of_serve`, `finished_transfers_outlast_the_stop_of_the_hosting_client`.
+## The first rules were too narrow
+
+An independent model's test of the fix found three transfers that it still cut. Each takes about 12 s without the stop.
+
+| Load | Cause | Now |
+|---|---|---|
+| 40 closed uploads of 30 kB on 1 Mbit/s | None reached 16 KiB in 5 s | 2 KiB count as progress |
+| A closed reply of 1 MB on 1 Mbit/s | Its FIN was still in the server's send buffer, so it looked endless | A download with a backlog counts too, for its next 8 MiB |
+| An upload whose visitor is cut off for 2 s | The silence passed for its end, which we had recorded as a cost | A stream that has uploaded 16 KiB, or anything since the stop, gets the full 5 s, in which a dead circuit is torn down |
+
+A probe could tell a dead circuit from an idle stream sooner. We did not send one, because a client limits the probes that it has not asked for, and closes the circuit beyond that.
+
+**Cost.** A slow endless download, or a session that sends over 0.4 kB/s, now holds a stop for 25 s, as it holds an endpoint's for 30 s. A first small message whose circuit dies in the second of the stop is still lost.
+
+**Tests.** `finished_transfers_outlast_the_stop_of_serve`, `finished_transfers_outlast_the_stop_of_the_hosting_client`, `slow_reply_and_interrupted_upload_outlast_a_stop`.

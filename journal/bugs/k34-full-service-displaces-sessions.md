@@ -25,6 +25,6 @@ It also made room by closing old standbys, whose sessions rebuilt them at once a
 - A resume needs no slot. All circuits of a guard together may reach twice the limit, because one fault can bring both groups' streams to one.
 - A client whose new standby is closed backs off for up to two minutes. After a fault it waits about 5 s for the next, so that the resumes of others come first.
 
-**Cost.** A flood can take a quarter of a guard's circuits instead of an eighth. A waiting visitor now has its success reply, so it is reset after 30 s instead of getting an error reply.
+**Cost.** A flood can take a quarter of a guard's circuits instead of an eighth. The first version also [dropped the messages of waiting visitors](n-busy-service-drops-accepted-messages.md).
 
 **Test.** `admitted_sessions_of_a_full_service_resume_although_new_visitors_wait`.

@@ -28,6 +28,8 @@ pub enum Extension {
     Readmit = 12,
     /// Of a circuit: [`TargetKind::Datagram`](crate::message::TargetKind::Datagram).
     Datagrams = 16,
+    /// Of a join: a hidden service accepts this only while it has no room for a new stream, or stops.
+    Busy = 20,
     /// Of a link: [`Frame::DeliveryRequest`](crate::frame::Frame::DeliveryRequest), and the answer to it.
     Delivery = 28,
 }
@@ -39,6 +41,8 @@ pub enum ExtensionScope {
     Link,
     /// A client and one hop, for messages.
     Circuit,
+    /// A client and a hidden service. This includes the extensions of a circuit.
+    Join,
 }
 
 impl Extension {
@@ -48,7 +52,13 @@ impl Extension {
                 ExtensionScope::Link
             }
             Self::MoveRequest | Self::HiddenServices | Self::Datagrams => ExtensionScope::Circuit,
+            Self::Busy => ExtensionScope::Join,
         }
+    }
+
+    fn is_in_scope(self, scope: ExtensionScope) -> bool {
+        self.get_scope() == scope
+            || (scope == ExtensionScope::Join && self.get_scope() == ExtensionScope::Circuit)
     }
 }
 
@@ -83,14 +93,14 @@ impl ExtensionSet {
 
     /// Returns the list that offers or accepts the extensions of `scope`.
     pub fn to_list(self, scope: ExtensionScope) -> ExtensionList {
-        let extensions = self.iter().filter(|item| item.get_scope() == scope);
+        let extensions = self.iter().filter(|item| item.is_in_scope(scope));
         ExtensionList(extensions.map(|item| (item as u16, Vec::new())).collect())
     }
 
     /// Returns the extensions of `scope` that both this set and `peer_list` have.
     pub fn negotiate_with(self, peer_list: &ExtensionList, scope: ExtensionScope) -> Self {
         self.iter()
-            .filter(|item| item.get_scope() == scope && peer_list.0.contains_key(&(*item as u16)))
+            .filter(|item| item.is_in_scope(scope) && peer_list.0.contains_key(&(*item as u16)))
             .collect()
     }
 }

@@ -151,7 +151,7 @@ impl Initiator {
         {
             return Err(HandshakeError::UnofferedExtension);
         }
-        let extensions = ExtensionSet::all().negotiate_with(answer, ExtensionScope::Circuit);
+        let extensions = ExtensionSet::all().negotiate_with(answer, ExtensionScope::Join);
         Ok(derive_hop_keys(&mut self.state, extensions))
     }
 }
@@ -170,7 +170,12 @@ pub fn answer_handshake<'a>(
 ) -> Result<(HopKeys, HandshakeReply), HandshakeError> {
     let (onion_key, message) = select_onion_key(NOISE_NK_TYPE, onion_keys, request)?;
     let prologue = encode_prologue(NOISE_NK_TYPE, identity, hop_position);
-    answer_offer(create_responder(&prologue, onion_key)?, message, extensions)
+    answer_offer(
+        create_responder(&prologue, onion_key)?,
+        message,
+        extensions,
+        ExtensionScope::Circuit,
+    )
 }
 
 fn create_header(handshake_type: u8, onion_key: &OnionPublicKey) -> Vec<u8> {
@@ -216,10 +221,11 @@ fn answer_offer(
     mut state: Box<HandshakeState>,
     message: &[u8],
     extensions: ExtensionSet,
+    scope: ExtensionScope,
 ) -> Result<(HopKeys, HandshakeReply), HandshakeError> {
     let offer = read_message(&mut state, message)?;
-    let extensions = extensions.negotiate_with(&offer, ExtensionScope::Circuit);
-    let answer = extensions.to_list(ExtensionScope::Circuit);
+    let extensions = extensions.negotiate_with(&offer, scope);
+    let answer = extensions.to_list(scope);
     let reply = write_message(&mut state, Vec::new(), &answer)?;
     Ok((derive_hop_keys(&mut state, extensions), reply))
 }

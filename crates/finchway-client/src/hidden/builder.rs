@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use finchway_protocol::{
+    extension::ExtensionSet,
     frame::CircuitPurpose,
     handshake::{HandshakeError, HandshakeRequest, ServiceInitiator},
     hop::LAST_POSITION,
@@ -90,14 +91,14 @@ impl HiddenNode {
     }
 }
 
-/// Extends a circuit from its `third_hop` to a gateway or store, and returns the transcript hash of
+/// Extends a circuit from its `third_hop` to a gateway or store, and returns the transcript hash and extensions of
 /// the handshake with `far_end`.
 pub async fn extend_past_third_hop(
     circuit: &mut Circuit,
     [third_hop, relay]: [&Relay; 2],
     far_end: Identity,
     handshake: Result<(ServiceInitiator, HandshakeRequest), HandshakeError>,
-) -> Result<[u8; 32], HopFailure> {
+) -> Result<([u8; 32], ExtensionSet), HopFailure> {
     let position = usize::from(LAST_POSITION);
     let request = relay.find_address_from(third_hop).zip(handshake.ok());
     let (address, handshake) = request.ok_or(HopFailure::at(position))?;

@@ -243,6 +243,8 @@ impl Session {
         self.fetch_count += 1;
         let max_delay = match result {
             Err(StreamError::StoresCatchingUp) => MAX_CATCH_UP_FETCH_DELAY,
+            // Requests wait for a successor only for 30 s.
+            Ok(ref fetched) if fetched.contents.entries.is_empty() => MAX_CATCH_UP_FETCH_DELAY,
             _ => MAX_FETCH_DELAY,
         };
         let delay = compute_retry_delay(self.fetch_count, MIN_FETCH_DELAY, max_delay);
@@ -292,9 +294,10 @@ impl Session {
         };
         let (entry, route) = (circuit.entry, circuit.route.clone());
         let failure = match update {
-            CircuitUpdate::Joined(handle) => {
+            CircuitUpdate::Joined { circuit, is_busy } => {
+                instance.is_busy = is_busy;
                 instance.record_join(&entry);
-                return lane.record_join(id, handle, now);
+                return lane.record_join(id, circuit, now);
             }
             CircuitUpdate::Health(health) => return circuit.health = health,
             CircuitUpdate::Gateways(entries) => {

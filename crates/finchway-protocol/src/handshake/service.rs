@@ -22,7 +22,7 @@ use crate::{
 const OUTER_TYPE: u8 = 2;
 const INNER_PROLOGUE_PREFIX: &[u8] = b"finchway service handshake 1\0";
 
-/// Every outer payload is padded with zeros to this size. A join's takes 72 bytes.
+/// Every outer payload is padded with zeros to this size. A join's takes under 80 bytes.
 const OUTER_PAYLOAD_SIZE: usize = 128;
 
 define_tagged_enum! {
@@ -72,7 +72,7 @@ impl ServiceInitiator {
         extensions: ExtensionSet,
     ) -> Result<(Self, HandshakeRequest), HandshakeError> {
         let state = create_initiator(&encode_inner_prologue(name, entry), instance_key)?;
-        let offer = extensions.to_list(ExtensionScope::Circuit);
+        let offer = extensions.to_list(ExtensionScope::Join);
         // A key identifier would let two gateways recognize that they serve the same service.
         let (initiator, inner) = Initiator::write_offer(state, vec![NOISE_NK_TYPE], offer)?;
         let handle = entry.handle;
@@ -156,7 +156,7 @@ pub fn answer_inner_handshake(
 ) -> Result<(HopKeys, HandshakeReply), HandshakeError> {
     let message = (request.strip_prefix(&[NOISE_NK_TYPE])).ok_or(HandshakeError::UnknownType)?;
     let state = create_responder(&encode_inner_prologue(name, entry), instance_key)?;
-    answer_offer(state, message, extensions)
+    answer_offer(state, message, extensions, ExtensionScope::Join)
 }
 
 fn encode_inner_prologue(name: &[u8; 32], entry: &GatewayEntry) -> Vec<u8> {

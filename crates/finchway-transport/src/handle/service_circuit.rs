@@ -2,6 +2,7 @@
 
 use finchway_datapath::{Address, CircuitCommand, TokenScope};
 use finchway_protocol::{
+    extension::ExtensionSet,
     frame::CircuitPurpose,
     handshake::{HandshakeReply, HandshakeRequest, HopKeys, ServiceInitiator},
     identity::Identity,
@@ -14,13 +15,14 @@ impl Circuit {
     /// Like [`Self::extend_to`], from a client's third hop to the gateway or store `relay`.
     ///
     /// A stream that has been opened on the circuit moves only to circuits with the same `far_end`.
+    /// Returns the transcript hash, and the extensions that `far_end` has accepted.
     pub async fn extend_to_service(
         &mut self,
         address: impl Into<HopAddress>,
         relay: Identity,
         far_end: Identity,
         (initiator, handshake): (ServiceInitiator, HandshakeRequest),
-    ) -> Result<[u8; 32], BuildError> {
+    ) -> Result<([u8; 32], ExtensionSet), BuildError> {
         self.send_message(ControlMessage::Extend {
             address: address.into(),
             identity: relay,
@@ -28,9 +30,9 @@ impl Circuit {
             handshake,
         });
         let keys = initiator.finish(&self.receive_handshake_reply().await?)?;
-        let transcript_hash = keys.transcript_hash;
+        let outcome = (keys.transcript_hash, keys.extensions);
         self.add_hop(far_end, keys);
-        Ok(transcript_hash)
+        Ok(outcome)
     }
 
     /// Makes this node the far end of a circuit that it has built, after it has answered a client's

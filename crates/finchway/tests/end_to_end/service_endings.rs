@@ -147,6 +147,73 @@ fn request_reaches_a_restarted_service_while_the_previous_instance_has_streams()
 }
 
 #[test]
+fn stopping_service_takes_no_message_that_its_successor_does_not_get() {
+    let testnet = Testnet::start(&["--relays=12", "--clients=3"]);
+    let [visitor, host, new_visitor] = &testnet.manifest.clients[..] else {
+        unreachable!("the network has three clients");
+    };
+    let (server, connections) = start_accepting_server();
+    let (session, destination) = serve_publicly(host, "site", server);
+    let [_idle, (mut upload, upload_server)] = [(); 2].map(|()| {
+        let stream = testnet.open_stream(&destination);
+        (stream, connections.recv_timeout(TIMEOUT).unwrap())
+    });
+    thread::spawn(move || upload.write_all(&PAYLOAD));
+    upload_server.peek(&mut [0]).unwrap();
+    drop(session);
+    wait_until("the service stops", || list_services(host).is_empty());
+
+    // This visitor's circuit precedes the stop, so its proxy replies at once unless it has joined again.
+    let message = try_open_stream(visitor, &destination);
+    let is_accepted = message.is_some_and(|mut stream| stream.write_all(b"message").is_ok());
+    thread::scope(|scope| {
+        let request = scope.spawn(|| try_open_stream(new_visitor, &destination));
+        // The upload delays the stop, so the new visitor can join meanwhile.
+        thread::sleep(Duration::from_secs(1));
+        drop(upload_server);
+        assert!(request.join().unwrap().is_none());
+    });
+    if is_accepted {
+        let _session = serve_publicly(host, "site", server);
+        let connection = connections.recv_timeout(TIMEOUT).unwrap();
+        assert_eq!(read_until_end(connection), (b"message".to_vec(), Ok(())));
+    }
+}
+
+#[test]
+fn slow_reply_and_interrupted_upload_outlast_a_stop() {
+    const REPLY_SIZE: usize = 1_000_000;
+    const UPLOAD_PART_SIZE: usize = 20_000;
+
+    let (testnet, (server, connections)) = (start_network(), start_accepting_server());
+    let host = &testnet.manifest.clients[1];
+    let (session, destination) = serve_publicly(host, "site", server);
+    let [
+        (mut upload, mut upload_server),
+        (download, mut download_server),
+    ] = [(); 2].map(|()| {
+        let stream = testnet.open_stream(&destination);
+        (stream, connections.recv_timeout(TIMEOUT).unwrap())
+    });
+    upload.write_all(&PAYLOAD[..UPLOAD_PART_SIZE]).unwrap();
+    upload_server
+        .read_exact(&mut [0; UPLOAD_PART_SIZE])
+        .unwrap();
+    reload_config(host, "bandwidth_rate = '1 Mbit/s'", 0);
+    thread::spawn(move || download_server.write_all(&PAYLOAD[..REPLY_SIZE]));
+    download.peek(&mut [0]).unwrap();
+    let reader = thread::spawn(move || read_until_end(download));
+
+    drop(session);
+    thread::sleep(Duration::from_millis(1500));
+    upload.write_all(b"rest").unwrap();
+    upload.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(read_until_end(&upload_server), (b"rest".to_vec(), Ok(())));
+    let (reply, end) = reader.join().unwrap();
+    assert_eq!((reply.len(), end), (REPLY_SIZE, Ok(())));
+}
+
+#[test]
 fn accepted_message_outlasts_an_outage_of_the_service() {
     let (testnet, (server, connections)) = (start_network(), start_accepting_server());
     let (visitor, host) = (&testnet.manifest.clients[0], &testnet.manifest.clients[1]);

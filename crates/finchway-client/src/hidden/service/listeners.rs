@@ -5,6 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use finchway_protocol::{
+    extension::Extension,
     frame::CircuitPurpose,
     handshake::answer_inner_handshake,
     message::ControlMessage,
@@ -149,7 +150,11 @@ impl Listeners {
                 continue;
             };
             let (name, instance_key) = (self.state.key.get_name(), &self.state.instance_key);
-            let extensions = self.node.shared.data_path.get_extensions();
+            let is_busy = !self.state.admits_new_client(&self.node);
+            let extensions = self.node.shared.data_path.get_extensions().iter();
+            let extensions = extensions
+                .filter(|item| is_busy || *item != Extension::Busy)
+                .collect();
             let Ok((keys, reply)) = answer_inner_handshake(
                 name.as_bytes(),
                 &self.entry,

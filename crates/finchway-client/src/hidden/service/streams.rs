@@ -184,21 +184,28 @@ impl ServiceState {
         address.ok_or(ResetReason::ConnectionRefused)
     }
 
+    /// Returns whether the first stream of a new circuit would be admitted now.
+    pub(super) fn admits_new_client(&self, node: &HiddenNode) -> bool {
+        let (stream_count, limit) = (self.streams.count_streams(), self.get_circuit_limit());
+        !self.stop.is_cancelled()
+            && stream_count < compute_stream_limit(node)
+            && (stream_count < limit || self.streams.list_used_circuits().len() < limit)
+    }
+
+    fn get_circuit_limit(&self) -> usize {
+        self.groups.iter().map(CircuitGroup::get_limit).sum()
+    }
+
     fn check_stream_limit(
         &self,
         node: &HiddenNode,
         circuit: &CircuitShare,
     ) -> Result<(), ResetReason> {
-        let load = node.shared.data_path.get_load();
-        let service_count = node.services.lock().len().max(1);
-        let memory_limit = (load.max_queue_memory / MEMORY_PER_STREAM) as usize / service_count + 1;
-        let descriptor_limit = get_service_share().div_ceil(service_count);
-        let limit = MAX_STREAM_COUNT.min(memory_limit).min(descriptor_limit);
         // A circuit to a public service gets only as many streams as stay free for others.
         let earlier_count = Arc::strong_count(circuit) - 2;
         let reserved_count =
             usize::from(self.authorized_clients.borrow().is_none()) * earlier_count;
-        if self.streams.count_streams() + reserved_count <= limit && !load.lacks_stream_memory {
+        if self.streams.count_streams() + reserved_count <= compute_stream_limit(node) {
             Ok(())
         } else if self.streams.close_expendable_stream(reserved_count) {
             Err(ResetReason::Busy)
@@ -213,13 +220,25 @@ impl ServiceState {
         registration: &Registration,
         circuit: &Address,
     ) -> Result<(), ResetReason> {
-        let limit = self.groups.iter().map(CircuitGroup::get_limit).sum();
+        let limit = self.get_circuit_limit();
         let has_slot = self.streams.count_streams() <= limit || {
             let used_circuits = self.streams.list_circuits_without(Some(registration.index));
             used_circuits.len() < limit || used_circuits.contains(circuit)
         };
         has_slot.then_some(()).ok_or(ResetReason::Busy)
     }
+}
+
+/// Returns how many streams each of the node's services may have.
+fn compute_stream_limit(node: &HiddenNode) -> usize {
+    let load = node.shared.data_path.get_load();
+    if load.lacks_stream_memory {
+        return 0;
+    }
+    let service_count = node.services.lock().len().max(1);
+    let memory_limit = (load.max_queue_memory / MEMORY_PER_STREAM) as usize / service_count + 1;
+    let descriptor_limit = get_service_share().div_ceil(service_count);
+    MAX_STREAM_COUNT.min(memory_limit).min(descriptor_limit)
 }
 
 async fn connect_stream(stream: PendingStream, address: SocketAddr, registration: Registration) {

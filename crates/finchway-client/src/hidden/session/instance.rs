@@ -17,8 +17,10 @@ use crate::{
 pub struct Instance {
     /// Each with the failure of its latest join, if that has failed at or behind the gateway.
     entries: Vec<(GatewayEntry, Option<EntryFailure>)>,
-    /// The instance has stopped for good, so it gets no entries any more.
-    is_withdrawn: bool,
+    /// When the client learned that the instance has stopped for good. It gets no entries any more.
+    withdrawal_time: Option<Instant>,
+    /// By its latest answer the instance takes no new streams, so a request gets no early reply.
+    pub is_busy: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -31,16 +33,16 @@ struct EntryFailure {
 impl Instance {
     pub fn record_withdrawal(&mut self) {
         self.entries.clear();
-        self.is_withdrawn = true;
+        self.withdrawal_time.get_or_insert_with(Instant::now);
     }
 
-    pub fn is_withdrawn(&self) -> bool {
-        self.is_withdrawn
+    pub fn get_withdrawal_time(&self) -> Option<Instant> {
+        self.withdrawal_time
     }
 
     /// Returns whether one of `entries` is new.
     pub fn set_entries(&mut self, entries: Vec<GatewayEntry>) -> bool {
-        if self.is_withdrawn {
+        if self.withdrawal_time.is_some() {
             return false;
         }
         let has_new_entry = entries.iter().any(|entry| !self.has_entry(entry));

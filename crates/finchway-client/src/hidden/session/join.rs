@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use finchway_directory::hidden::ServiceName;
 use finchway_protocol::{
+    extension::Extension,
     frame::CircuitPurpose,
     handshake::{OnionKey, OnionPublicKey, ServiceInitiator},
     identity::Identity,
@@ -23,10 +24,15 @@ use crate::{
 };
 
 pub enum CircuitUpdate {
-    Joined(Arc<Circuit>),
+    Joined {
+        circuit: Arc<Circuit>,
+        is_busy: bool,
+    },
     JoinFailed(HopFailure),
     Health(CircuitHealth),
-    Draining { position: usize },
+    Draining {
+        position: usize,
+    },
     Gateways(Vec<GatewayEntry>),
     Closed(Report),
 }
@@ -48,14 +54,17 @@ impl JoinTask {
         report: impl Fn(CircuitUpdate),
     ) {
         // The handshakes' state is several kilobytes, and the task lives as long as the circuit.
-        let circuit = match Box::pin(self.join_service(route, purpose)).await {
-            Ok(circuit) => Arc::new(circuit),
+        let (circuit, is_busy) = match Box::pin(self.join_service(route, purpose)).await {
+            Ok((circuit, is_busy)) => (Arc::new(circuit), is_busy),
             Err(failure) => {
                 tracing::debug!(?failure, "a join has failed");
                 return report(CircuitUpdate::JoinFailed(failure));
             }
         };
-        report(CircuitUpdate::Joined(circuit.clone()));
+        report(CircuitUpdate::Joined {
+            circuit: circuit.clone(),
+            is_busy,
+        });
         let (mut health, mut is_draining) = (CircuitHealth::Responsive, false);
         loop {
             tokio::select! {
@@ -78,11 +87,12 @@ impl JoinTask {
         }
     }
 
+    /// Also returns whether the service takes no new streams.
     async fn join_service(
         &self,
         route: ClientRoute,
         purpose: CircuitPurpose,
-    ) -> Result<Circuit, HopFailure> {
+    ) -> Result<(Circuit, bool), HopFailure> {
         let third_hop = route.relays[2].clone();
         let mut circuit = self.node.obtain_circuit(route, purpose).await?;
         let handshake = ServiceInitiator::start_join(
@@ -93,12 +103,13 @@ impl JoinTask {
             self.node.shared.data_path.get_extensions(),
         );
         let (hops, far_end) = ([&third_hop, &self.gateway], Identity(self.instance.0));
-        let transcript_hash = extend_past_third_hop(&mut circuit, hops, far_end, handshake).await?;
+        let (transcript_hash, extensions) =
+            extend_past_third_hop(&mut circuit, hops, far_end, handshake).await?;
         let proof = self
             .client_key
             .as_ref()
             .and_then(|key| ClientProof::create(key, &self.instance, &transcript_hash));
         circuit.send_message(ControlMessage::Authorize(proof));
-        Ok(circuit)
+        Ok((circuit, extensions.contains(Extension::Busy)))
     }
 }

@@ -30,6 +30,7 @@ pub struct SessionStream {
     /// `Some` from a rejection as busy until the stream opens: the earliest time for its next attempt.
     pub retry_time: Option<Instant>,
     first_rejection_time: Option<Instant>,
+    has_replied_early: bool,
     /// The fetches since the request that have found no new gateway, without the provisional ones.
     pub futile_fetch_count: u32,
 }
@@ -45,8 +46,19 @@ impl SessionStream {
             is_blocked: false,
             retry_time: None,
             first_rejection_time: None,
+            has_replied_early: false,
             futile_fetch_count: 0,
         }
+    }
+
+    /// Returns whether a failure could lose data without an error for the application.
+    fn could_lose_data(&self) -> bool {
+        self.lifecycle.may_resume() || self.has_answered_application()
+    }
+
+    /// The library's streams ignore an early reply, and accept no data before they open.
+    fn has_answered_application(&self) -> bool {
+        self.has_replied_early && self.lifecycle.has_accepted_data()
     }
 
     pub fn needs_resume(&self) -> bool {
@@ -65,6 +77,8 @@ impl Session {
         let Some(stream) = self.streams.get_mut(&id) else {
             return;
         };
+        let is_answered = stream.has_answered_application();
+        let instance = (stream.instance).and_then(|key| self.instances.get_mut(&key));
         let (lifecycle, time) = (&mut stream.lifecycle, now.into_std());
         match event {
             StreamEvent::Closed(result) | StreamEvent::Draining(result) => {
@@ -81,12 +95,19 @@ impl Session {
             }
             StreamEvent::Opened if lifecycle.is_closing() => {}
             StreamEvent::Opened => {
+                if let Some(instance) = instance.filter(|_| !lifecycle.has_opened()) {
+                    instance.is_busy = false;
+                }
                 lifecycle.record_opened(time);
                 (stream.retry_time, self.fetch_count) = (None, 0);
             }
             StreamEvent::OpenFailed(ResetReason::Busy)
-                if now - *stream.first_rejection_time.get_or_insert(now) < OPEN_TIMEOUT =>
+                if is_answered
+                    || now - *stream.first_rejection_time.get_or_insert(now) < OPEN_TIMEOUT =>
             {
+                if let Some(instance) = instance {
+                    instance.is_busy = true;
+                }
                 lifecycle.detach(false, time);
                 stream.instance = None;
                 stream.retry_time = Some(now + compute_backoff(attach_count - 1));
@@ -147,13 +168,13 @@ impl Session {
             Open => return Ok(()),
             Closing { since, .. } => since + RESET_TIMEOUT,
             Routing { since } | Opening { since } | Resuming { since, .. } => {
-                match lifecycle.has_accepted_data() {
+                match stream.could_lose_data() {
                     true => since + RESUME_TIMEOUT,
                     false => since + OPEN_TIMEOUT,
                 }
             }
         };
-        self.check_instance(stream)?;
+        self.check_instance(stream, clock)?;
         match (
             clock.has_reached(deadline.into()),
             lifecycle.get_circuit_id(),
@@ -165,7 +186,7 @@ impl Session {
     }
 
     /// Fails if it is useless for `stream` to wait for its instance.
-    fn check_instance(&self, stream: &SessionStream) -> Result<(), StreamError> {
+    fn check_instance(&self, stream: &SessionStream, clock: &mut Clock) -> Result<(), StreamError> {
         let key = stream.instance.or(self.current_instance);
         let Some(key) = key.filter(|key| self.has_lost_instance(key)) else {
             return Ok(());
@@ -176,11 +197,14 @@ impl Session {
         }
         let instance = &self.instances[&key];
         let is_descriptor_current = stream.futile_fetch_count >= MIN_FUTILE_FETCH_COUNT;
-        let has_stopped = match instance.is_withdrawn() {
-            true => stream.lifecycle.is_pinned() || is_descriptor_current,
+        let has_stopped = match instance.get_withdrawal_time() {
+            Some(_) if stream.lifecycle.is_pinned() => true,
+            // A successor can still take the request, as after a restart.
+            Some(time) if stream.could_lose_data() => clock.has_reached(time + OPEN_TIMEOUT),
+            Some(_) => is_descriptor_current,
             // The gateways cannot tell a stop from an outage, whose end accepted data has to await.
-            false => {
-                !stream.lifecycle.has_accepted_data()
+            None => {
+                !stream.could_lose_data()
                     && is_descriptor_current
                     && instance.is_unknown_to_gateways()
             }
@@ -211,7 +235,8 @@ impl Session {
                 continue;
             }
             // Waiting for the service's confirmation would cost a round trip over seven links.
-            if stream.lifecycle.get_attach_count() == 0 {
+            if stream.lifecycle.get_attach_count() == 0 && !self.instances[&lane.instance].is_busy {
+                stream.has_replied_early = true;
                 let _ = stream.commands.send(StreamCommand::ReplyEarly);
             }
             (stream.instance, stream.is_blocked) = (Some(lane.instance), false);

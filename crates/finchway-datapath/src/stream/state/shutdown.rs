@@ -10,17 +10,29 @@ use crate::stream::ending::{EndingEvent, PeerState};
 /// How long the stream passes data on before it discards the rest. This outlasts a teardown.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A far end cannot see whether its client has accepted more of an upload. It assumes so until its
-/// input has paused for this long, which covers the round trip of a credit.
+/// A far end resets a stream without an upload once its input has paused for this long, which covers a
+/// request on its way. An upload may only wait for a stalled circuit, so it gets [`FLUSH_TIMEOUT`].
 const INPUT_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_UPLOAD_BYTES: u64 = 16 << 10;
 
-/// This much input restarts [`FLUSH_TIMEOUT`] at a far end, so that an upload completes.
-const UPLOAD_PROGRESS_BYTES: u64 = 16 << 10;
+/// This much of a transfer restarts [`FLUSH_TIMEOUT`] at a far end. Keystrokes stay below it.
+const PROGRESS_BYTES: u64 = 2 << 10;
+
+/// A server that has closed can have this much in its own send buffer, with its FIN behind it. That is
+/// twice the default maximum of `tcp_wmem`.
+const MAX_HIDDEN_REPLY_BYTES: u64 = 8 << 20;
+
+#[derive(Clone, Copy)]
+struct Offsets {
+    received: u64,
+    acknowledged: u64,
+}
 
 pub(super) struct Shutdown {
     deadline: Instant,
-    /// The received offset when `deadline` was set.
-    deadline_offset: u64,
+    start_offsets: Offsets,
+    /// Those when `deadline` was set.
+    deadline_offsets: Offsets,
     /// The latest time at which input may have been on its way, and the received offset then.
     last_input: (Instant, u64),
 }
@@ -31,11 +43,12 @@ impl StreamState {
         if self.shutdown.is_none()
             && !matches!(&self.side, Side::Client(client) if client.is_for_descriptor())
         {
-            let offset = self.receiver.get_received_offset();
+            let offsets = self.get_shutdown_offsets();
             self.shutdown = Some(Box::new(Shutdown {
                 deadline: now + FLUSH_TIMEOUT,
-                deadline_offset: offset,
-                last_input: (now, offset),
+                start_offsets: offsets,
+                deadline_offsets: offsets,
+                last_input: (now, offsets.received),
             }));
         }
     }
@@ -44,7 +57,7 @@ impl StreamState {
     /// follows what has been read. Returns the reason if the stream is to be discarded instead.
     pub fn update_shutdown(&mut self, now: Instant) -> Option<ResetReason> {
         self.shutdown.as_ref()?;
-        self.connection.as_ref()?;
+        let connection = self.connection.as_ref()?;
         let is_far_end = matches!(self.side, Side::Far(_));
         let waits_for_circuit = self.detached_since.is_some()
             && self.needs_circuit()
@@ -52,19 +65,27 @@ impl StreamState {
             && !(is_far_end && (self.is_expendable(now) || self.get_pending_reset().is_some()));
         let holds_accepted_data = is_far_end && self.holds_accepted_data();
         let is_output_flushed = self.is_output_flushed();
-        let offset = self.receiver.get_received_offset();
+        let has_backlog =
+            connection.io.count_unread_bytes() > connection.input.get_retained_bytes();
+        let offsets = self.get_shutdown_offsets();
 
         let shutdown = self.shutdown.as_mut()?;
-        let is_uploading = is_far_end && offset - shutdown.deadline_offset >= UPLOAD_PROGRESS_BYTES;
-        if waits_for_circuit || holds_accepted_data || is_uploading {
-            (shutdown.deadline, shutdown.deadline_offset) = (now + FLUSH_TIMEOUT, offset);
+        let (start, previous) = (shutdown.start_offsets, shutdown.deadline_offsets);
+        let has_progress = offsets.received >= previous.received + PROGRESS_BYTES
+            || (has_backlog
+                && offsets.acknowledged >= previous.acknowledged + PROGRESS_BYTES
+                && offsets.acknowledged < start.acknowledged + MAX_HIDDEN_REPLY_BYTES);
+        if waits_for_circuit || holds_accepted_data || (is_far_end && has_progress) {
+            (shutdown.deadline, shutdown.deadline_offsets) = (now + FLUSH_TIMEOUT, offsets);
         }
-        if waits_for_circuit || !is_output_flushed || offset > shutdown.last_input.1 {
-            shutdown.last_input = (now, offset);
+        if waits_for_circuit || !is_output_flushed || offsets.received > shutdown.last_input.1 {
+            shutdown.last_input = (now, offsets.received);
         }
         let is_expired = now >= shutdown.deadline;
-        let is_output_complete =
-            is_output_flushed && (!is_far_end || now - shutdown.last_input.0 >= INPUT_IDLE_TIMEOUT);
+        let may_be_upload = !self.receiver.is_ended()
+            && (offsets.received > start.received || offsets.received >= MIN_UPLOAD_BYTES);
+        let is_input_idle = !may_be_upload && now - shutdown.last_input.0 >= INPUT_IDLE_TIMEOUT;
+        let is_output_complete = is_output_flushed && (!is_far_end || is_input_idle);
 
         // The client has its end of file, which `ConnectionReset` would turn into an abort.
         if is_far_end && self.sender.is_finished() {
@@ -74,6 +95,13 @@ impl StreamState {
             self.close_empty_connection(now);
         }
         (is_expired || self.awaits_reply()).then_some(ResetReason::ConnectionReset)
+    }
+
+    fn get_shutdown_offsets(&self) -> Offsets {
+        Offsets {
+            received: self.receiver.get_received_offset(),
+            acknowledged: self.sender.get_acknowledged_offset(),
+        }
     }
 
     /// Returns whether a far end still has to deliver a complete reply, or a part of an upload. Their
