@@ -4,11 +4,13 @@
 
 **Cause.** The visitor still had circuits to the old instance, which answered `connection_refused`. That is final.
 
-**Fix.** A stopping service answers `busy`, which proves that no byte has reached the server. The visitor repeats the request with the pool's backoff, and meanwhile fetches the descriptor, so it moves to the successor.
-Before, it repeated a busy request once in each round trip, and never fetched while it had a circuit. A new reason would have been final for visitors of 0.4; with `busy` they arrive once the old circuits close.
+**First fix.** A stopping service answers `busy`, which proves that no byte has reached the server. The visitor repeated the request there with the pool's backoff, and meanwhile fetched the descriptor. 0 of 6 requests failed.
 
-**Figures.** 0 of 6 requests fail.
+That was not enough. An independent model's test with 15 ms per link and 20 idle sessions lost 19 of 80 requests, where 0.4.0 lost 2. The old instance now kept its circuits beyond its successor's publication.
+A request that was on its way when they closed might have arrived, so it could not be repeated elsewhere. Our own test on loopback hit the same race once.
 
-**Cost.** A request to a service that is stopping fails only when that has ended. A request that waits at a full service causes about seven fetches in 30 s.
+**Fix.** At its stop, a service sends an empty list of gateways on each circuit. The visitor sends that instance no further request, and fetches the descriptor. `busy` remains for the requests that cross the list.
+
+**Cost.** A circuit has three updates of its gateways at once instead of four. A visitor of 0.4 repeats a busy request in every round trip, so one that it makes while the old instance still has its circuits is usually reset (61 of 80 in that test).
 
 **Test.** `request_reaches_a_restarted_service_while_the_previous_instance_has_streams`.

@@ -13,7 +13,9 @@ We had recorded that as a reset in place of an error reply, and overlooked that 
 
 A control message would have come a round trip after the join, and so after the reply.
 
-**Cost.** The gateway sees two more bytes in a busy service's reply. A visitor of 0.4 does not offer the extension, and still replies early at a full or stopping service.
-A request on an older circuit to a service that stops for good gets its reset after 30 s.
+**Figures.** No accepted message is lost in either test (one run each).
 
-**Test.** `stopping_service_takes_no_message_that_its_successor_does_not_get`.
+**Cost.** The gateway sees two more bytes in a busy service's reply. A visitor of 0.4 does not offer the extension, and still replies early at a full or stopping service.
+A request that crosses the [announcement of a stop](k40-restarted-service-resets-request.md) for good gets its reset after 30 s.
+
+**Test.** `stopping_service_gets_no_success_reply_for_any_visitor`.

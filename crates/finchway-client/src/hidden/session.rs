@@ -100,6 +100,8 @@ pub struct Session {
     current_instance: Option<OnionPublicKey>,
     failed_hops: HashMap<FailedHop, Instant>,
     fetch_task: Option<Task>,
+    /// Of the latest fetch. Only then can its rejection end streams, since some stores may be outdated.
+    asks_every_store: bool,
     /// The fetches since the service last confirmed a stream.
     fetch_count: u32,
     next_fetch_time: Instant,
@@ -130,6 +132,7 @@ impl Session {
             current_instance: None,
             failed_hops: HashMap::new(),
             fetch_task: None,
+            asks_every_store: false,
             fetch_count: 0,
             next_fetch_time: Instant::now(),
             obstacle: StreamError::Unreachable {
@@ -255,7 +258,18 @@ impl Session {
                 is_provisional,
             }) => {
                 let key = contents.instance_key;
-                self.current_instance = Some(key);
+                // An outdated store must not lead away from a successor that works.
+                let is_outdated = (contents.entries.is_empty()
+                    || self
+                        .instances
+                        .get(&key)
+                        .is_some_and(|known| known.is_stopping))
+                    && self.current_instance.is_some_and(|current| {
+                        !self.instances[&current].is_stopping && self.has_circuit_to(&current)
+                    });
+                if !is_outdated {
+                    self.current_instance = Some(key);
+                }
                 let has_circuit = self.has_circuit_to(&key);
                 let instance = self.instances.entry(key).or_default();
                 if contents.entries.is_empty() {
@@ -271,7 +285,9 @@ impl Session {
             Err(error @ (StreamError::ServiceNotFound | StreamError::ServiceNotAuthorized)) => {
                 // A service resets the streams of a key when it revokes that, and then leaves its gateways.
                 let is_revoked = |key: &OnionPublicKey| {
-                    error == StreamError::ServiceNotAuthorized && self.has_lost_instance(key)
+                    error == StreamError::ServiceNotAuthorized
+                        && self.asks_every_store
+                        && self.has_lost_instance(key)
                 };
                 let streams = (self.streams.iter())
                     .filter(|(_, stream)| stream.instance.as_ref().is_none_or(is_revoked));
@@ -300,6 +316,9 @@ impl Session {
                 return lane.record_join(id, circuit, now);
             }
             CircuitUpdate::Health(health) => return circuit.health = health,
+            CircuitUpdate::Gateways(entries) if entries.is_empty() => {
+                return instance.is_stopping = true;
+            }
             CircuitUpdate::Gateways(entries) => {
                 instance.set_entries(entries);
                 return;
@@ -440,13 +459,15 @@ impl Session {
     }
 
     fn update_fetch(&mut self, clock: &mut Clock) {
-        let needs_descriptor =
-            |stream: &SessionStream| match stream.instance.or(self.current_instance) {
-                // An instance that stops rejects new streams, and its successor may be published.
-                Some(_) if stream.retry_time.is_some() => true,
-                Some(key) => self.instances[&key].may_be_outdated() && !self.has_circuit_to(&key),
-                None => true,
-            };
+        let needs_descriptor = |stream: &SessionStream| match stream
+            .instance
+            .or(self.current_instance)
+        {
+            // The successor of an instance that stops may be published.
+            Some(key) if self.instances[&key].is_stopping && !stream.lifecycle.is_pinned() => true,
+            Some(key) => self.instances[&key].may_be_outdated() && !self.has_circuit_to(&key),
+            None => true,
+        };
         if self.fetch_task.is_some()
             || !self.streams.values().any(needs_descriptor)
             || !clock.has_reached(self.next_fetch_time)
@@ -456,9 +477,17 @@ impl Session {
         let (node, path, name) = (self.node.clone(), self.path.clone(), self.name);
         let (updates, client_key) = (self.updates.clone(), self.client_key.clone());
         let attempt_index = self.fetch_count as usize;
+        self.asks_every_store = (self.streams.values()).any(|stream| stream.instance.is_some());
+        let asks_every_store = self.asks_every_store;
         let task = self.node.tasks.spawn_task(async move {
             let result = node
-                .fetch_descriptor(&path, name, client_key.as_ref(), attempt_index)
+                .fetch_descriptor(
+                    &path,
+                    name,
+                    client_key.as_ref(),
+                    attempt_index,
+                    asks_every_store,
+                )
                 .await;
             let _ = updates.send(Update::Fetched(result));
         });

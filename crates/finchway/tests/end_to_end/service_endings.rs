@@ -147,37 +147,25 @@ fn request_reaches_a_restarted_service_while_the_previous_instance_has_streams()
 }
 
 #[test]
-fn stopping_service_takes_no_message_that_its_successor_does_not_get() {
+fn stopping_service_gets_no_success_reply_for_any_visitor() {
     let testnet = Testnet::start(&["--relays=12", "--clients=3"]);
     let [visitor, host, new_visitor] = &testnet.manifest.clients[..] else {
         unreachable!("the network has three clients");
     };
     let (server, connections) = start_accepting_server();
     let (session, destination) = serve_publicly(host, "site", server);
-    let [_idle, (mut upload, upload_server)] = [(); 2].map(|()| {
-        let stream = testnet.open_stream(&destination);
-        (stream, connections.recv_timeout(TIMEOUT).unwrap())
-    });
+    let mut upload = testnet.open_stream(&destination);
+    let upload_server = connections.recv_timeout(TIMEOUT).unwrap();
     thread::spawn(move || upload.write_all(&PAYLOAD));
     upload_server.peek(&mut [0]).unwrap();
     drop(session);
     wait_until("the service stops", || list_services(host).is_empty());
 
-    // This visitor's circuit precedes the stop, so its proxy replies at once unless it has joined again.
-    let message = try_open_stream(visitor, &destination);
-    let is_accepted = message.is_some_and(|mut stream| stream.write_all(b"message").is_ok());
-    thread::scope(|scope| {
-        let request = scope.spawn(|| try_open_stream(new_visitor, &destination));
-        // The upload delays the stop, so the new visitor can join meanwhile.
-        thread::sleep(Duration::from_secs(1));
-        drop(upload_server);
-        assert!(request.join().unwrap().is_none());
+    // The upload delays the stop, so the service still listens.
+    assert!(try_open_stream(new_visitor, &destination).is_none());
+    wait_until("the visitor with a circuit has learned of the stop", || {
+        try_open_stream(visitor, &destination).is_none()
     });
-    if is_accepted {
-        let _session = serve_publicly(host, "site", server);
-        let connection = connections.recv_timeout(TIMEOUT).unwrap();
-        assert_eq!(read_until_end(connection), (b"message".to_vec(), Ok(())));
-    }
 }
 
 #[test]

@@ -107,11 +107,17 @@ impl JoinedCircuit {
             if !self.state.is_authorized(client.as_ref()) {
                 return sleep(AUTHORIZATION_TIMEOUT).await;
             }
+            if self.state.stop.is_cancelled() {
+                let list = Vec::new().try_into().expect("an empty list is valid");
+                self.circuit.send_message(ControlMessage::Gateways(list));
+                return std::future::pending().await;
+            }
             if !entries.contains(&self.entry) {
                 deadline.get_or_insert(Instant::now() + RETIRED_GATEWAY_TIMEOUT);
             }
+            // One message is kept for the announcement of a stop.
             if entries != sent_entries
-                && sent_count < compute_gateway_update_limit(start_time.elapsed())
+                && sent_count + 1 < compute_gateway_update_limit(start_time.elapsed())
             {
                 let list = entries
                     .clone()
@@ -123,6 +129,7 @@ impl JoinedCircuit {
             tokio::select! {
                 _ = gateways.changed() => {}
                 _ = authorized_clients.changed() => {}
+                () = self.state.stop.cancelled() => {}
                 () = sleep(UPDATE_RETRY_INTERVAL), if entries != sent_entries => {}
                 () = sleep_until(deadline.unwrap_or(start_time)), if deadline.is_some() => return,
             }

@@ -33,6 +33,8 @@ pub struct FetchedDescriptor {
 struct AnswerTally {
     miss_count: usize,
     rejection_count: usize,
+    /// The highest revision that does not list the client's key.
+    rejection_revision: u64,
     has_provisional_answer: bool,
     /// A usable descriptor and its revision: the one that is not provisional, or else the highest.
     best: Option<(u64, FetchedDescriptor)>,
@@ -49,6 +51,7 @@ impl AnswerTally {
         let opened =
             (answer.descriptor).map(|held| (held.get_revision(), held.open(name, client_key)));
         match opened {
+            Some((revision, Ok(_))) if revision < self.rejection_revision => {}
             Some((revision, Ok(contents))) => {
                 if !is_provisional || (self.best.as_ref()).is_none_or(|best| revision > best.0) {
                     self.best = Some((
@@ -61,7 +64,10 @@ impl AnswerTally {
                 }
             }
             _ if is_provisional => self.has_provisional_answer = true,
-            Some((_, Err(OpenError::NotAuthorized))) => self.rejection_count += 1,
+            Some((revision, Err(OpenError::NotAuthorized))) => {
+                self.rejection_count += 1;
+                self.rejection_revision = self.rejection_revision.max(revision);
+            }
             _ => self.miss_count += 1,
         }
     }
@@ -84,13 +90,14 @@ impl HiddenNode {
     /// after every store has answered or failed, since a single one may hold the descriptor.
     ///
     /// `attempt_index` selects the first store, so that an outdated one does not answer every fetch.
-    /// Only attempt 0 ends at a provisional descriptor.
+    /// Only attempt 0 ends at a provisional descriptor. With `asks_every_store`, rejections do not end it early.
     pub(super) async fn fetch_descriptor(
         self: &Arc<Self>,
         path: &ClientPath,
         name: ServiceName,
         client_key: Option<&OnionKey>,
         attempt_index: usize,
+        asks_every_store: bool,
     ) -> Result<FetchedDescriptor, StreamError> {
         let was_outdated = self.shared.subscriber.is_outdated();
         let view = self.get_view()?;
@@ -130,7 +137,7 @@ impl HiddenNode {
             let is_complete = match &tally.best {
                 Some((_, best)) => !best.is_provisional || attempt_index == 0 || stores.len() == 0,
                 // One store may have a revision from before this key was listed.
-                None => tally.rejection_count > 1,
+                None => tally.rejection_count > 1 && !asks_every_store,
             };
             if is_complete {
                 break;
@@ -186,7 +193,8 @@ mod tests {
             ServiceDescriptor::seal(&key, Day(1), revision.into(), &contents, clients).ok()
         };
         let [first, second] = [1, 2].map(|revision| seal_descriptor(revision, None));
-        let private = seal_descriptor(1, Some(&other_clients));
+        let [private, revocation] =
+            [1, 2].map(|revision| seal_descriptor(revision, Some(&other_clients)));
         // Each case has the answers of three stores with their `is_provisional`, and the expected revision.
         for (answers, expected) in [
             (
@@ -196,6 +204,14 @@ mod tests {
             (
                 [(&None, false), (&None, true), (&None, true)],
                 Err(StreamError::StoresCatchingUp),
+            ),
+            (
+                [(&private, false), (&private, false), (&second, false)],
+                Ok(2),
+            ),
+            (
+                [(&revocation, false), (&first, false), (&None, true)],
+                Err(StreamError::ServiceNotAuthorized),
             ),
             ([(&private, true); 3], Err(StreamError::StoresCatchingUp)),
             ([(&None, false), (&None, false), (&first, true)], Ok(1)),

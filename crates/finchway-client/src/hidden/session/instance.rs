@@ -21,6 +21,9 @@ pub struct Instance {
     withdrawal_time: Option<Instant>,
     /// By its latest answer the instance takes no new streams, so a request gets no early reply.
     pub is_busy: bool,
+    /// The instance only finishes its streams. A request that is on its way when its circuit closes could
+    /// not be repeated elsewhere, so the instance gets none.
+    pub is_stopping: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -33,6 +36,7 @@ struct EntryFailure {
 impl Instance {
     pub fn record_withdrawal(&mut self) {
         self.entries.clear();
+        self.is_stopping = true;
         self.withdrawal_time.get_or_insert_with(Instant::now);
     }
 

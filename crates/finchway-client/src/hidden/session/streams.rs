@@ -188,6 +188,14 @@ impl Session {
     /// Fails if it is useless for `stream` to wait for its instance.
     fn check_instance(&self, stream: &SessionStream, clock: &mut Clock) -> Result<(), StreamError> {
         let key = stream.instance.or(self.current_instance);
+        let is_descriptor_current = stream.futile_fetch_count >= MIN_FUTILE_FETCH_COUNT;
+        if key.is_some_and(|key| self.instances[&key].is_stopping)
+            && !stream.lifecycle.is_pinned()
+            && !stream.could_lose_data()
+            && is_descriptor_current
+        {
+            return Err(StreamError::ServiceStopped);
+        }
         let Some(key) = key.filter(|key| self.has_lost_instance(key)) else {
             return Ok(());
         };
@@ -196,12 +204,10 @@ impl Session {
             return Err(StreamError::ServiceRestarted);
         }
         let instance = &self.instances[&key];
-        let is_descriptor_current = stream.futile_fetch_count >= MIN_FUTILE_FETCH_COUNT;
         let has_stopped = match instance.get_withdrawal_time() {
             Some(_) if stream.lifecycle.is_pinned() => true,
             // A successor can still take the request, as after a restart.
-            Some(time) if stream.could_lose_data() => clock.has_reached(time + OPEN_TIMEOUT),
-            Some(_) => is_descriptor_current,
+            Some(time) => stream.could_lose_data() && clock.has_reached(time + OPEN_TIMEOUT),
             // The gateways cannot tell a stop from an outage, whose end accepted data has to await.
             None => {
                 !stream.could_lose_data()
@@ -230,6 +236,7 @@ impl Session {
                 continue;
             };
             if stream.lifecycle.get_circuit_id() == Some(id)
+                || (self.instances[&lane.instance].is_stopping && !stream.lifecycle.is_pinned())
                 || (stream.retry_time).is_some_and(|time| !clock.has_reached(time))
             {
                 continue;
