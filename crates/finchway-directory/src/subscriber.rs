@@ -2,6 +2,7 @@
 
 mod cache_addresses;
 mod clock;
+mod reserves;
 mod restricted;
 mod round;
 
@@ -25,6 +26,7 @@ use self::{
 use crate::{
     AuthorityAddress, DirectoryError, DirectoryHandle, DirectorySettings, DirectoryStatus,
     NetworkView,
+    settings::ServerAddress,
     store::ListStore,
     time::{
         CLIENT_DOWNLOAD_PHASE, HOUR_SECONDS, LIST_LIFETIME_SECONDS, RELAY_DOWNLOAD_PHASE, UnixTime,
@@ -282,6 +284,15 @@ impl SubscriberState {
         if !self.is_current() || self.failing_since.lock().is_some() {
             self.store.notify_view_watchers();
         }
+    }
+
+    fn remove_excluded(&self, mut caches: Vec<ServerAddress>) -> Vec<ServerAddress> {
+        let excluded_caches = self.excluded_caches.lock();
+        caches.retain(|cache| {
+            !excluded_caches.contains(&cache.identity)
+                && self.get_access().permits_address(cache.address)
+        });
+        caches
     }
 
     fn has_missed_updates(&self) -> bool {

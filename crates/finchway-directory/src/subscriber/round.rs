@@ -11,7 +11,7 @@ use std::{
 
 use rand::seq::SliceRandom;
 
-use super::{SubscriberState, clock::NetworkClock};
+use super::{SubscriberState, clock::NetworkClock, reserves::ReserveSearch};
 use crate::{
     dialer::Dialer,
     list::MAX_RELAYS,
@@ -32,8 +32,6 @@ const CACHE_TIME_LIMIT: Duration = Duration::from_secs(30);
 /// A client waits for caches that are busy or out of date for this many update intervals.
 const FALLBACK_INTERVAL_COUNT: u32 = 3;
 const MAX_FALLBACK_DELAY: Duration = Duration::from_mins(2);
-/// The time until a client with expired lists asks its first reserve. It doubles for each further one.
-const RESERVE_INTERVAL_SECONDS: u64 = 15;
 
 /// What a node carries from one round to the next.
 pub struct Rounds<'a> {
@@ -44,6 +42,7 @@ pub struct Rounds<'a> {
     /// The start of the first round since the last one that gave current lists of a majority.
     incomplete_since: Option<Instant>,
     clock: NetworkClock,
+    reserves: ReserveSearch,
     /// Set while an authority's own lists have expired on the local clock.
     is_clock_error_confirmed: bool,
 }
@@ -56,6 +55,7 @@ impl<'a> Rounds<'a> {
             referred_relay_count: 0,
             incomplete_since: None,
             clock: NetworkClock::default(),
+            reserves: ReserveSearch::default(),
             is_clock_error_confirmed: false,
         }
     }
@@ -63,6 +63,10 @@ impl<'a> Rounds<'a> {
     /// Downloads until the lists are fresh or no server remains. Fails if no server sent lists.
     pub async fn run_round(&mut self) -> io::Result<()> {
         let store = &self.state.store;
+        if self.state.may_ask_authorities() && !self.state.reserve_caches.lock().is_empty() {
+            let guards = self.state.remove_excluded(self.choose_caches());
+            self.reserves.update_servers(self.state, &guards).await;
+        }
         let start_time = Instant::now();
         let incomplete_since = *self.incomplete_since.get_or_insert(start_time);
         let prefers_caches = self.get_time_until_fallback().is_some();
@@ -263,17 +267,8 @@ impl<'a> Rounds<'a> {
                 .get_settings()
                 .allows_address(&cache.address)
         });
-        self.referred_caches = self.remove_excluded(caches);
+        self.referred_caches = self.state.remove_excluded(caches);
         self.referred_relay_count = relay_count.min(MAX_RELAYS);
-    }
-
-    fn remove_excluded(&self, mut caches: Vec<ServerAddress>) -> Vec<ServerAddress> {
-        let excluded_caches = self.state.excluded_caches.lock();
-        caches.retain(|cache| {
-            !excluded_caches.contains(&cache.identity)
-                && self.state.get_access().permits_address(cache.address)
-        });
-        caches
     }
 
     fn choose_caches(&self) -> Vec<ServerAddress> {
@@ -293,44 +288,19 @@ impl<'a> Rounds<'a> {
         }
     }
 
-    /// Without valid lists a client adds no substitute for its guards, so only a download can reach a reserve.
-    fn list_due_reserves(&self) -> Vec<ServerAddress> {
-        let failing_since = *self.state.failing_since.lock();
-        let Some(time) =
-            failing_since.filter(|_| self.state.store.get_view().get_relay_count() == 0)
-        else {
-            return Vec::new();
-        };
-        let count = (time.elapsed().as_secs() / RESERVE_INTERVAL_SECONDS + 1).ilog2();
-        let (view, guards) = (
-            self.state.create_stored_view(),
-            self.state.preferred_caches.lock().clone(),
-        );
-        let reserves = self.state.reserve_caches.lock().clone();
-        let relays = (reserves.iter().filter(|relay| !guards.contains(relay)))
-            .filter_map(|relay| view.get_relay(relay));
-        let servers =
-            relays.map(|relay| self.remove_excluded(relay.iter_server_addresses().collect()));
-        servers
-            .filter(|servers| !servers.is_empty())
-            .take(count as usize)
-            .flatten()
-            .collect()
-    }
-
     fn order_servers(&self) -> Vec<ServerAddress> {
         let (settings, access) = (self.state.store.get_settings(), self.state.get_access());
         if !access.bridges.is_empty() {
             return self.state.list_bridges();
         }
-        let mut caches = self.remove_excluded(self.choose_caches());
+        let mut caches = self.state.remove_excluded(self.choose_caches());
         // A host that knows no cache's address has no other way to newer lists.
         if !caches.is_empty() && !self.state.may_ask_authorities() {
             return caches;
         }
         let substitutes = self.state.draw_substitute_caches(caches.is_empty());
-        caches.extend(self.remove_excluded(substitutes));
-        caches.extend(self.list_due_reserves());
+        caches.extend(self.state.remove_excluded(substitutes));
+        caches.extend(self.state.remove_excluded(self.reserves.servers.clone()));
         let list_addresses = |identity| {
             let servers = settings.find_addresses(identity);
             servers.filter(|server| access.permits_address(server.address))

@@ -381,3 +381,40 @@ async fn one_guard_ends_the_catch_up_while_the_round_waits_for_a_silent_one() {
     assert_eq!(client.get_view().get_relay_count(), 4);
     assert!(!client.is_current(), "the round has ended");
 }
+
+/// An offline client would otherwise reach a reserve whenever its line returns during such an attempt.
+#[tokio::test]
+async fn failing_rounds_do_not_repeat_the_probe_of_a_reserve() {
+    let (network, now) = (Network::new(1, 3), get_unix_time());
+    let [guard, reserve] =
+        [0, 1].map(|index| TcpListener::bind(network.relay_hosts[index].address).unwrap());
+    let [round_count, probe_count] = [guard, reserve].map(|listener| {
+        let count = Arc::new(AtomicUsize::new(0));
+        let counter = count.clone();
+        listener.set_nonblocking(true).unwrap();
+        let listener = tokio::net::TcpListener::from_std(listener).unwrap();
+        tokio::spawn(async move {
+            while listener.accept().await.is_ok() {
+                counter.fetch_add(1, Ordering::Relaxed);
+            }
+        });
+        count
+    });
+    let client = start_client(&network, &network.sign_lists(0, now - 25 * HOUR_SECONDS));
+    client.set_reserve_caches(
+        network
+            .relay_hosts
+            .iter()
+            .map(|host| host.key.get_identity())
+            .collect(),
+    );
+    wait_until("the first round has ended", || client.is_current()).await;
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(15)).await;
+    tokio::time::resume();
+    wait_until("three more rounds have begun", || {
+        round_count.load(Ordering::Relaxed) >= 5
+    })
+    .await;
+    assert_eq!(probe_count.load(Ordering::Relaxed), 1);
+}
