@@ -45,7 +45,7 @@ A wait with a bound only delays the overload, and the table revealed who had bee
 
 ## Results
 
-These were measured with that wait, which acts only in the case and in the greetings.
+These were measured with that wait, which acts only in the case and in the greetings. Without it, the case passed four runs of four.
 
 | | Before | After |
 |---|---|---|
