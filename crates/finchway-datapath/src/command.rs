@@ -2,7 +2,7 @@
 //!
 //! A command for a link, circuit or stream that has closed does nothing.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use finchway_protocol::{
     ProtocolError,
@@ -91,6 +91,8 @@ pub enum StreamCommand {
         /// Only a socket can be paced.
         pacing: Pacing,
         permit: Permit,
+        /// What the target's name has resolved to, if the client may learn that.
+        resolved_address: Option<IpAddr>,
     },
     /// The readiness of a [`StreamIo`] without a socket has changed.
     Wake,

@@ -30,6 +30,8 @@ pub enum Extension {
     Datagrams = 16,
     /// Of a join: a hidden service accepts this only while it has no room for a new stream, or stops.
     Busy = 20,
+    /// Of a circuit: [`StreamMessage::Connected`](crate::message::StreamMessage::Connected).
+    ConnectedAddress = 21,
     /// Of a link: [`Frame::DeliveryRequest`](crate::frame::Frame::DeliveryRequest), and the answer to it.
     Delivery = 28,
 }
@@ -51,8 +53,10 @@ impl Extension {
             Self::Surplus | Self::Demote | Self::Deactivate | Self::Readmit | Self::Delivery => {
                 ExtensionScope::Link
             }
-            Self::MoveRequest | Self::HiddenServices | Self::Datagrams => ExtensionScope::Circuit,
             Self::Busy => ExtensionScope::Join,
+            Self::MoveRequest | Self::HiddenServices | Self::Datagrams | Self::ConnectedAddress => {
+                ExtensionScope::Circuit
+            }
         }
     }
 

@@ -366,6 +366,7 @@ mod tests {
             Extension::MoveRequest,
             Extension::HiddenServices,
             Extension::Datagrams,
+            Extension::ConnectedAddress,
         ]);
         for (offered, supported, expected) in
             [(all, all, shared), (all, none, none), (none, all, none)]

@@ -2,7 +2,10 @@
 //!
 //! A payload holds whole messages followed by zeros.
 
-use std::{fmt, net::SocketAddr};
+use std::{
+    fmt,
+    net::{IpAddr, SocketAddr},
+};
 
 use serde::{Deserialize, Serialize};
 use strum::FromRepr;
@@ -157,7 +160,7 @@ impl CellContent {
     }
 
     pub fn record_message(&mut self, message: &Message<'_>) {
-        use StreamMessage::{Data, End, Open, Opened, Reopen, Reset, StopSending};
+        use StreamMessage::{Connected, Data, End, Open, Opened, Reopen, Reset, StopSending};
 
         if let Message::Stream(_, Data(data)) = message {
             self.data_length += data.len();
@@ -165,7 +168,10 @@ impl CellContent {
         }
         self.is_urgent |= matches!(
             message,
-            Message::Stream(_, Data(_) | Open(_) | Reopen(..) | Opened(_)) | Message::Protect(_)
+            Message::Stream(
+                _,
+                Data(_) | Open(_) | Reopen(..) | Opened(_) | Connected(..)
+            ) | Message::Protect(_)
         );
         self.needs_receipt |=
             self.is_urgent || matches!(message, Message::Stream(_, End | Reset(_) | StopSending));
@@ -238,6 +244,8 @@ define_tagged_enum! {
         /// [`MIN_WINDOW`](crate::stream::MIN_WINDOW) once it has nothing unsent, and from now on
         /// acknowledges small amounts promptly.
         Reclaim = 10,
+        /// Like [`Self::Opened`], from an exit that has resolved the target's name to `address`.
+        Connected(resume_point: ResumePoint, address: IpAddr) = 11,
     }
 }
 
@@ -288,6 +296,7 @@ impl<'a> Message<'a> {
             Self::Control(Listen(_) | Incoming(_) | Accept(_) | Authorize(_) | Gateways(_)) => {
                 Some(Extension::HiddenServices)
             }
+            Self::Stream(_, StreamMessage::Connected(..)) => Some(Extension::ConnectedAddress),
             Self::Stream(_, StreamMessage::Open(request) | StreamMessage::Reopen(request, _)) => {
                 request.target.as_ref()?.get_extension()
             }

@@ -4,7 +4,7 @@
 //! which the definition states, so the order of the variants is not part of the wire format. Two
 //! variants with the same tag do not compile.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use postcard::DeserializerError;
 
@@ -75,7 +75,17 @@ macro_rules! implement_wire_with_postcard {
 }
 pub(crate) use implement_wire_with_postcard;
 
-implement_wire_with_postcard!(bool, u8, u16, u32, u64, Option<u64>, String, SocketAddr);
+implement_wire_with_postcard!(
+    bool,
+    u8,
+    u16,
+    u32,
+    u64,
+    Option<u64>,
+    String,
+    IpAddr,
+    SocketAddr
+);
 
 /// A length, and that many bytes.
 impl<'a> Wire<'a> for &'a [u8] {

@@ -5,6 +5,7 @@
 //! the text of a failure. Passing descriptors keeps resets, which a Unix socket could not carry.
 
 mod flow_socket;
+mod pinned_addresses;
 mod server;
 mod user_runtime;
 

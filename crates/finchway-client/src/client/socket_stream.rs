@@ -1,5 +1,7 @@
 //! Streams whose application is at the other end of a TCP socket, as behind a proxy.
 
+use std::net::IpAddr;
+
 use tokio::net::TcpStream;
 
 use super::ClientCore;
@@ -70,6 +72,11 @@ impl SocketStream {
             return Ok(());
         }
         self.wait_for_result().await
+    }
+
+    /// Returns the address of an open stream's destination, if an exit has resolved a name and reported it.
+    pub fn get_resolved_address(&self) -> Option<IpAddr> {
+        self.task.as_ref()?.get_resolved_address()
     }
 
     /// Returns once both directions are complete, or the stream has failed. The socket's send buffer

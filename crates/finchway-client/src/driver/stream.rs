@@ -1,6 +1,6 @@
 //! Connects one stream's handle to the pool.
 
-use std::sync::Weak;
+use std::{net::IpAddr, sync::Weak};
 
 use std::sync::Arc;
 
@@ -94,6 +94,10 @@ impl StreamTask {
                 None => self.relay_event().await,
             }
         }
+    }
+
+    pub fn get_resolved_address(&self) -> Option<IpAddr> {
+        self.stream.get_resolved_address()
     }
 
     pub fn reply_early(&mut self) {

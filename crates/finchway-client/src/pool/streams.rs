@@ -50,7 +50,7 @@ pub fn handle_event(state: &mut State, id: StreamId, attach_count: u32, event: S
         StreamEvent::LowRate => placement::separate_stream(state, id, GroupKind::LowRate),
         StreamEvent::Interactive => route_comparison::request_comparison(state, id),
         StreamEvent::Blocked => placement::leave_congested_group(state, id),
-        StreamEvent::Released => {}
+        StreamEvent::Released | StreamEvent::Resolved(_) => {}
         StreamEvent::Backlogged => placement::cancel_separation(state, id),
     }
 }

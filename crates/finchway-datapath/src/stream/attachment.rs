@@ -1,6 +1,6 @@
 //! One stay of a stream on a circuit.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, net::IpAddr};
 
 use finchway_protocol::{
     message::{Message, PayloadWriter, StreamId, StreamMessage},
@@ -70,6 +70,13 @@ impl Attachment {
     /// Returns whether the open, or its confirmation, has not been sent yet.
     pub fn is_opening(&self) -> bool {
         matches!(self.phase, AttachmentPhase::Opening(_))
+    }
+
+    /// Adds `address` to a confirmation that has not been sent yet.
+    pub fn add_resolved_address(&mut self, address: IpAddr) {
+        if let AttachmentPhase::Opening(StreamMessage::Opened(resume_point)) = self.phase {
+            self.phase = AttachmentPhase::Opening(StreamMessage::Connected(resume_point, address));
+        }
     }
 
     pub fn has_sent_reset(&self) -> bool {

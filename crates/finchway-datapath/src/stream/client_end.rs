@@ -1,6 +1,9 @@
 //! What only the client's end of a stream knows.
 
-use std::time::{Duration, Instant};
+use std::{
+    net::IpAddr,
+    time::{Duration, Instant},
+};
 
 use finchway_protocol::{
     ProtocolError,
@@ -19,6 +22,8 @@ const IDLE_DURATION: Duration = Duration::from_secs(10);
 pub enum StreamEvent {
     /// The far end has confirmed the latest attachment: a first open, a resume or a move.
     Opened,
+    /// Precedes the first [`Self::Opened`] if the exit reports what it has resolved the target's name to.
+    Resolved(IpAddr),
     /// The far end did not connect, and no byte has reached the destination. The stream is
     /// detached: attach it to any circuit, or call [`Stream::abort`].
     OpenFailed(ResetReason),
@@ -223,8 +228,10 @@ impl ClientEnd {
     ) -> Result<(), ProtocolError> {
         match (message, self.is_awaiting_confirmation) {
             (StreamMessage::Reset(_), _) => {}
-            (StreamMessage::Opened(_), true) => self.is_awaiting_confirmation = false,
-            (StreamMessage::Opened(_), false) | (_, true) => {
+            (StreamMessage::Opened(_) | StreamMessage::Connected(..), true) => {
+                self.is_awaiting_confirmation = false
+            }
+            (StreamMessage::Opened(_) | StreamMessage::Connected(..), false) | (_, true) => {
                 return Err(ProtocolError::Unexpected("this stream message"));
             }
             (StreamMessage::Data(_), _) => self.last_data_at = now,

@@ -334,6 +334,7 @@ impl Network {
                 io: TcpStreamIo::wrap_socket(socket),
                 pacing,
                 permit,
+                resolved_address: None,
             },
         );
     }

@@ -276,6 +276,10 @@ fn stream_messages_match_their_vectors() {
         (StreamMessage::Reset(ResetReason::Completed), "02 07 06 04"),
         (StreamMessage::StopSending, "02 07 09"),
         (StreamMessage::Reclaim, "02 07 0a"),
+        (
+            StreamMessage::Connected(resume_point, [192, 0, 2, 1].into()),
+            "02 07 0b 80*5 01 808004 00 c0000201",
+        ),
     ] {
         check_message(Message::Stream(StreamId(7), message), vector);
     }

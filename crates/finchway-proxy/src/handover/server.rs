@@ -3,9 +3,11 @@
 use std::{error::Error, io, os::fd::OwnedFd, sync::Arc};
 
 use finchway_client::{
-    ClientCore, IsolationToken, SocketHandover, StreamError, StreamFailure, StreamOptions,
+    ClientCore, DatagramFlow, IsolationToken, SocketHandover, StreamError, StreamFailure,
+    StreamOptions,
 };
 use finchway_transport::listener::{ACCEPT_RETRY_DELAY, BACKLOG, register_descriptor};
+use parking_lot::Mutex;
 use rustix::net::sockopt::socket_peercred;
 use socket2::{SockRef, Socket};
 use tokio::{
@@ -18,7 +20,7 @@ use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use super::{
     FlowMessage, FlowSocket, Handover, HandoverAddress, HandoverConnection, HandoverKind,
-    create_socket, user_runtime::find_or_start_runtime,
+    create_socket, pinned_addresses::PinnedAddresses, user_runtime::find_or_start_runtime,
 };
 use crate::{descriptors::acquire_descriptor, tasks::TaskGroup};
 
@@ -36,6 +38,7 @@ struct Session {
     client: ClientCore,
     isolation: IsolationToken,
     failures: mpsc::Sender<String>,
+    addresses: Mutex<PinnedAddresses>,
 }
 
 impl HandoverServer {
@@ -102,6 +105,7 @@ async fn serve_session(socket: Socket, client: ClientCore, tasks: TaskGroup) {
         client,
         isolation: IsolationToken::generate(),
         failures,
+        addresses: Mutex::default(),
     });
     let receive_handovers = async {
         let pending_opens = TaskTracker::new();
@@ -167,6 +171,9 @@ impl Session {
             .await
             .is_err()
             .then_some(pending_open);
+        if let Some(address) = stream.get_resolved_address() {
+            self.addresses.lock().record_stream(&handover.host, address);
+        }
         let Err(failure) = stream.wait_for_result().await else {
             let _ = stream.close().await;
             return;
@@ -204,9 +211,7 @@ impl Session {
             Ok(socket_and_permit) => socket_and_permit,
             Err(error) => return self.report_failure(&handover, &*error),
         };
-        let options = self.create_options(&handover);
-        let open = (self.client).connect_datagrams(&handover.host, handover.port, &options);
-        let mut flow = match open.await {
+        let mut flow = match self.open_flow(&handover).await {
             Ok(flow) => flow,
             Err(failure) => return self.report_failure(&handover, &failure),
         };
@@ -224,6 +229,21 @@ impl Session {
                 },
             }
         }
+    }
+
+    async fn open_flow(&self, handover: &Handover) -> Result<DatagramFlow, StreamFailure> {
+        let (Handover { host, port, .. }, options) = (handover, self.create_options(handover));
+        let pinned_address = self.addresses.lock().select_flow_address(host, *port);
+        // The exits that allow UDP may reach only another address of the name, such as its IPv4 one.
+        if let Some(address) = pinned_address.map(|address| address.to_string())
+            && let Ok(flow) = self
+                .client
+                .connect_datagrams(&address, *port, &options)
+                .await
+        {
+            return Ok(flow);
+        }
+        self.client.connect_datagrams(host, *port, &options).await
     }
 
     fn create_options(&self, handover: &Handover) -> StreamOptions {

@@ -1,6 +1,9 @@
 //! Connects a client's stream to its destination.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use finchway_protocol::{
     identity::Identity,
@@ -32,13 +35,20 @@ const CANCELLED_OPEN_TIMEOUT: Duration = Duration::from_secs(4);
 type StartTask = Box<dyn FnOnce(PendingStream, [Lease; 2]) -> BoxFuture<'static, ()> + Send>;
 
 pub enum StreamDestination {
-    Socket(TcpStream),
+    Socket {
+        socket: TcpStream,
+        /// Reported to the client. An endpoint's server stays hidden.
+        resolved_address: Option<IpAddr>,
+    },
     Task(StartTask),
 }
 
 impl From<TcpStream> for StreamDestination {
     fn from(socket: TcpStream) -> Self {
-        Self::Socket(socket)
+        Self::Socket {
+            socket,
+            resolved_address: None,
+        }
     }
 }
 
@@ -96,7 +106,7 @@ impl Reservation for StreamPermit {
 /// when the stream closes.
 pub fn open_stream(
     server: &Server,
-    stream: PendingStream,
+    mut stream: PendingStream,
     circuit: Holder,
     pacing: Pacing,
     registration: Permit,
@@ -145,7 +155,8 @@ pub fn open_stream(
                 drop((guard, connecting));
                 return task.await;
             }
-            Ok(Ok(StreamDestination::Socket(socket))) => {
+            Ok(Ok(StreamDestination::Socket { socket, resolved_address })) => {
+                stream.resolved_address = resolved_address;
                 let addresses = socket.local_addr().ok().zip(socket.peer_addr().ok());
                 let permit = StreamPermit::new(lasting, registration, addresses);
                 if let Err(error) = stream.accept(socket, pacing, Box::new(permit)) {

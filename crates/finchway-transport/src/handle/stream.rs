@@ -1,4 +1,8 @@
-use std::{io, net::TcpStream, sync::Arc};
+use std::{
+    io,
+    net::{IpAddr, TcpStream},
+    sync::Arc,
+};
 
 use finchway_datapath::{
     Command, NewStream, Pacing, Permit, SocketIo, SocketOption, StreamCommand, StreamEvent,
@@ -35,6 +39,7 @@ pub struct Stream {
     has_opened: bool,
     is_released: bool,
     is_finished: bool,
+    resolved_address: Option<IpAddr>,
 }
 
 impl Stream {
@@ -85,6 +90,7 @@ impl Stream {
             has_opened: request.success_reply.is_none(),
             is_released: false,
             is_finished: false,
+            resolved_address: None,
         };
         inboxes.add_stream_listener(locator, event_sender);
         inboxes.post_command(
@@ -117,6 +123,11 @@ impl Stream {
         self.socket.is_some()
     }
 
+    /// Returns the address that the exit has reported for the target's name, once the stream has opened.
+    pub fn get_resolved_address(&self) -> Option<IpAddr> {
+        self.resolved_address
+    }
+
     /// Returns the next event, skipping those that a later [`Self::attach_to`] has made obsolete.
     /// Cancel-safe.
     pub async fn receive_event(&mut self) -> StreamEvent {
@@ -135,6 +146,7 @@ impl Stream {
                         .take_if(|_| self.has_opened && !self.is_finished);
                     return event;
                 }
+                StreamEvent::Resolved(address) => self.resolved_address = Some(address),
                 StreamEvent::Finished => {
                     self.is_finished = true;
                     return event;
@@ -225,6 +237,8 @@ pub struct PendingStream {
     pub(crate) inboxes: Arc<Inboxes>,
     pub(crate) token: StreamToken,
     pub(crate) rejection: Option<ResetReason>,
+    /// What the target's name has resolved to, if the client may learn that.
+    pub resolved_address: Option<IpAddr>,
     pub target: Target,
 }
 
@@ -259,7 +273,14 @@ impl PendingStream {
     /// Like [`Self::accept`], for any kind of destination.
     pub fn connect_io(mut self, io: Arc<dyn StreamIo>, pacing: Pacing, permit: Permit) {
         self.rejection = None;
-        (self.inboxes).post_to_stream(self.token, StreamCommand::Connect { io, pacing, permit });
+        let resolved_address = self.resolved_address;
+        let command = StreamCommand::Connect {
+            io,
+            pacing,
+            permit,
+            resolved_address,
+        };
+        self.inboxes.post_to_stream(self.token, command);
     }
 
     /// Returns whether the stream has ended without an answer, for example by its client's reset.

@@ -250,6 +250,25 @@ fn programs_under_run_exchange_datagrams_or_learn_of_the_refusal() {
 }
 
 #[test]
+fn datagrams_under_run_reach_the_address_that_tcp_has_reached() {
+    run_in_namespaces(|| {
+        let (testnet, _exit) = start_routed_network(&[]);
+        // An exit would send the datagrams for this name to its IPv4 address.
+        let tcp_port = start_echo_server_on("2001:db8::1").port();
+        let udp_port = start_datagram_echo_server("2001:db8::1");
+        let script = format!(
+            "exec 3<>/dev/tcp/pool.test/{tcp_port} 4<>/dev/udp/pool.test/{udp_port}
+             echo tcp >&3; head -n 1 <&3
+             for _ in {{1..20}}; do echo udp >&4; timeout 1 head -n 1 <&4 && break; done"
+        );
+        assert_eq!(
+            Shell::start(&testnet, &[]).execute(&script),
+            "tcp\nudp\nstatus=0\n"
+        );
+    });
+}
+
+#[test]
 #[ignore = "needs mosh; .ci/run installs it and runs this test"]
 fn mosh_survives_the_loss_of_each_relay() {
     run_in_namespaces_within(3 * TIMEOUT, || {

@@ -82,7 +82,8 @@ impl Drop for Shell {
     }
 }
 
-/// Starts a network whose exit alone knows `web.test`, which is 192.0.2.1. Requires namespaces.
+/// Starts a network whose exit alone knows `web.test`, which is 192.0.2.1, and `pool.test`, which is
+/// also 2001:db8::1. Requires namespaces.
 pub fn start_routed_network(arguments: &[&str]) -> (Testnet, BackgroundProcess) {
     run_script("ip address add 192.0.2.1/32 dev lo; ip address add 2001:db8::1/128 dev lo nodad");
     let testnet = Testnet::start(&[&["--relays=3"], arguments].concat());
@@ -90,7 +91,7 @@ pub fn start_routed_network(arguments: &[&str]) -> (Testnet, BackgroundProcess) 
         testnet.get_node("exit0"),
         testnet.directory.path().join("hosts"),
     );
-    fs::write(&hosts_path, "192.0.2.1 web.test\n").unwrap();
+    fs::write(&hosts_path, "192.0.2.1 web.test pool.test\n2001:db8::1 pool.test\n").unwrap();
     edit_config(
         exit,
         "exit_policy = ['accept 127.0.0.1:*', 'accept 192.0.2.1:*', 'accept [2001:db8::1]:*']

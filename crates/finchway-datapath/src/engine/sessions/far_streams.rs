@@ -1,9 +1,10 @@
 //! The far end's side of opening and resuming a stream.
 
-use std::time::Duration;
+use std::{net::IpAddr, time::Duration};
 
 use finchway_protocol::{
     ProtocolError,
+    extension::Extension,
     frame::Demand,
     message::{MAX_HOST_LENGTH, StreamMessage, Target},
     reason::ResetReason,
@@ -33,6 +34,7 @@ impl Sessions {
         key: StreamKey,
         connection: Connection,
         permit: Permit,
+        resolved_address: Option<IpAddr>,
         forwarder: &mut Forwarder,
         context: &mut Context,
     ) {
@@ -44,6 +46,12 @@ impl Sessions {
         let channel = stream.attachment.as_ref().map(|to| to.channel);
         far_end.record_attachment(channel.map(|channel| context.to_address(channel)));
         stream.connection = Some(connection);
+        if let (Some(address), Some(attachment)) = (resolved_address, &mut stream.attachment)
+            && (forwarder[attachment.channel].onion.get_extensions())
+                .contains(Extension::ConnectedAddress)
+        {
+            attachment.add_resolved_address(address);
+        }
         if self.register_connection(key, forwarder, context) {
             self.deliver_stream_data(key, forwarder, context);
         }

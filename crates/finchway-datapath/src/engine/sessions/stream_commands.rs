@@ -62,10 +62,16 @@ impl Sessions {
                 circuit,
                 attach_count,
             } => self.attach_client_stream(key, circuit, attach_count, forwarder, context),
-            StreamCommand::Connect { io, pacing, permit } => self.connect_far_stream(
+            StreamCommand::Connect {
+                io,
+                pacing,
+                permit,
+                resolved_address,
+            } => self.connect_far_stream(
                 key,
                 Connection::new(io, pacing),
                 permit,
+                resolved_address,
                 forwarder,
                 context,
             ),

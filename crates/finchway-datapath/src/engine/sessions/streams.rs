@@ -278,6 +278,13 @@ impl Sessions {
             StreamMessage::Opened(resume_point) => {
                 self.handle_opened(key, resume_point, forwarder, context)?
             }
+            StreamMessage::Connected(resume_point, address) => {
+                if let Side::Client(client) = &stream.side {
+                    let update = client.create_update(StreamEvent::Resolved(address));
+                    context.effects.push_back(Effect::Stream(update));
+                }
+                self.handle_opened(key, resume_point, forwarder, context)?
+            }
             StreamMessage::Reclaim => {
                 stream.sender.handle_reclaim();
                 stream.receiver.handle_reclaim();

@@ -211,7 +211,7 @@ impl CircuitEnd {
                 (_, None) => {}
                 (
                     Message::Control(ControlMessage::Extended(_))
-                    | Message::Stream(_, StreamMessage::Opened(_)),
+                    | Message::Stream(_, StreamMessage::Opened(_) | StreamMessage::Connected(..)),
                     Some(client),
                 ) => client
                     .progress

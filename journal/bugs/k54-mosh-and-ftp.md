@@ -1,0 +1,31 @@
+# K54: mosh reached another address, and FTP failed without EPSV
+
+**Found by** an independent model's test of everyday programs.
+
+## mosh
+
+**Symptom.** Behind two rotating A records, 3 of 10 sessions under `finchway run` never connected, and 15 of 25 in the report.
+
+**Cause.** A placeholder stands for a name, which each stream and flow resolved anew, often at another exit. mosh looks it up once, and expects its UDP at the host of its ssh.
+
+| Option | Verdict |
+|---|---|
+| The client resolves each name first, and connects to one address | Not built. It costs every new name a round trip, and loses the exit's race between addresses |
+| Send a flow's first datagrams to all addresses | Not built. They would reach hosts that the program never chose |
+| **The exit reports the address with its confirmation** | Chosen, as extension 21. An older exit sends `Opened`, and the flow uses the name as before |
+
+A run's flows to a name go to the address of its latest stream, and each UDP port keeps its first choice, so that a second ssh does not redirect a session that roams.
+If no exit allows UDP to that address, the name is used. Streams are not pinned, since a dead address would then break a name for the whole run. Endpoints and services report nothing, and a report of theirs is ignored.
+
+**Tests.** `datagrams::datagrams_under_run_reach_the_address_that_tcp_has_reached`, and `session_keeps_its_address_and_a_service_pins_none`.
+
+**Cost.** 5 or 17 bytes in the confirmation of a stream to a name.
+
+## FTP
+
+**Cause.** Every name has an IPv6 placeholder, glibc preferred it, and a program that believes to use IPv6 does not try `PASV`.
+
+**Fix.** The run's own IPv6 address is deprecated, so resolvers sort IPv4 first. A replaced `gai.conf`, as proposed, would need that file to exist.
+Omitting the AAAA record when an A query has preceded it was rejected, because it would deny a record. A program that tries IPv6 first whatever the order still needs `-4`.
+
+**Test.** `run::name_resolves_to_ipv4_first_as_ftp_without_epsv_needs`, which fails on 0.4.0.
