@@ -25,4 +25,7 @@ It would need a protocol in which the client accepts from the run's listener, so
 
 **Tests.** Three in `handover`, whose names end in `stops_no_other_stream`.
 
-**Cost.** One thread and four descriptors for each user who has used `finchway run`. At its descriptor limit, the client lets a new run wait instead of closing its connection.
+**Cost.** One thread and four descriptors for each user who is using `finchway run`. At its descriptor limit, the client lets a new run wait instead of closing its connection.
+
+**A regression,** found by an independent model's test of the fix. The threads never ended, so 241 user IDs used up a limit of 1,024 descriptors for good.
+A thread now ends once it has no task and no worker holds one of its sockets. Test: `handover::thread_of_a_user_ends_after_its_last_stream`.

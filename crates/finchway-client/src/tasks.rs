@@ -1,6 +1,9 @@
 //! The background tasks of one client.
 
-use tokio::{runtime::Handle, task::JoinHandle};
+use tokio::{
+    runtime::{EnterGuard, Handle},
+    task::JoinHandle,
+};
 use tokio_util::sync::CancellationToken;
 
 /// A clone refers to the same group.
@@ -28,6 +31,11 @@ impl TaskGroup {
         // Each async wrapper would otherwise reserve space for another copy of `task`.
         let task = (self.cancellation.clone()).run_until_cancelled_owned(Box::pin(task));
         self.runtime.spawn(task)
+    }
+
+    /// Binds new timers to the tasks' runtime.
+    pub fn enter_runtime(&self) -> EnterGuard<'_> {
+        self.runtime.enter()
     }
 
     /// Cancels the current tasks and any that are spawned later.

@@ -27,6 +27,7 @@ impl ClientCore {
         match self.admit_request(&rules, &target, options) {
             Ok((key, receiver)) => {
                 let stream = create_stream(&self.0.services.data_path, target.clone())?;
+                let _context = self.0.tasks.enter_runtime();
                 Ok(match receiver {
                     Receiver::Pool(destination) => {
                         self.0.driver.add_stream(stream, target, key, destination)

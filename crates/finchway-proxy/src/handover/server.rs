@@ -20,7 +20,7 @@ use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use super::{
     FlowMessage, FlowSocket, Handover, HandoverAddress, HandoverConnection, HandoverKind,
-    create_socket, pinned_addresses::PinnedAddresses, user_runtime::find_or_start_runtime,
+    create_socket, pinned_addresses::PinnedAddresses, user_runtime::enter_user_runtime,
 };
 use crate::{descriptors::acquire_descriptor, tasks::TaskGroup};
 
@@ -73,23 +73,19 @@ async fn accept_sessions(listener: AsyncFd<OwnedFd>, client: ClientCore, tasks: 
                 None => listener.async_io(Interest::READABLE, accept).await?,
             };
             let credentials = socket_peercred(accepted_socket.insert(socket))?;
-            let runtime = find_or_start_runtime(credentials.uid.as_raw())?;
-            io::Result::Ok((runtime, acquire_descriptor().map_err(io::Error::other)?))
-        };
-        match result.await {
-            Ok((runtime, permit)) => {
+            let permit = acquire_descriptor().map_err(io::Error::other)?;
+            enter_user_runtime(credentials.uid.as_raw(), || {
                 let socket = accepted_socket.take().expect("it has been accepted");
                 let session = serve_session(socket, client.clone(), tasks.clone());
-                let _context = runtime.enter();
                 tasks.spawn_task(async move {
                     session.await;
                     drop(permit);
                 });
-            }
-            Err(error) => {
-                tracing::warn!("cannot accept a connection of `finchway run`: {error}");
-                sleep(ACCEPT_RETRY_DELAY).await;
-            }
+            })
+        };
+        if let Err(error) = result.await {
+            tracing::warn!("cannot accept a connection of `finchway run`: {error}");
+            sleep(ACCEPT_RETRY_DELAY).await;
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The client's socket for `finchway run`, with descriptors that the test hands over itself.
 
 use std::{
+    fs,
     io::{ErrorKind, Read, Write},
     net::{TcpListener, TcpStream},
     os::{
@@ -141,4 +142,24 @@ fn queue_descriptor(carrier: impl AsFd, descriptor: impl AsFd) {
         None,
     )
     .unwrap();
+}
+
+#[tokio::test]
+async fn thread_of_a_user_ends_after_its_last_stream() {
+    let (server, testnet) = (start_echo_server(), Testnet::start_minimal());
+    let has_thread = || {
+        let threads = fs::read_dir(format!("/proc/{}/task", testnet.manifest.clients[0].pid));
+        let mut names =
+            (threads.unwrap().flatten()).flat_map(|thread| fs::read(thread.path().join("comm")));
+        names.any(|name| name == b"handover\n")
+    };
+    for _ in 0..2 {
+        let (channel, (application, socket)) = (connect_channel(&testnet), connect_sockets());
+        hand_over(&channel, HandoverKind::Stream, server.port(), socket).await;
+        drop(channel);
+        assert_echoes(&application, b"data");
+        assert!(has_thread());
+        drop(application);
+        wait_until("the thread has ended", || !has_thread());
+    }
 }
