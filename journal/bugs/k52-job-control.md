@@ -24,3 +24,6 @@
 **Tests.** The first four of `run_signals`, which fail on 0.4.0. One older assertion expected status 137 after `SIGKILL`, and now expects that signal.
 
 **Cost.** One more process, and 10 ms before a signal is forwarded. A parent that is no shell sees a signal where it saw 128 plus its number.
+
+**Regressions,** found by an independent model's test of the fix. `timeout 1 finchway run -- setsid sleep 60` never ended: `timeout` signals both its child and its group, which merged into one signal for a group that the program had left. Such a signal is now forwarded.
+And a second signal within the 10 ms arrived twice, because the observer was reset before that signal had been read. Test: `signal_for_a_group_that_the_program_has_left_is_forwarded`.

@@ -12,3 +12,6 @@ A lead from the same test was real too: `a.-c.example` reached the exit as `a.\-
 **Tests.** `unsupported_type_is_an_error_unless_the_record_cannot_exist` and `label_with_a_leading_hyphen_stays_unescaped`.
 
 **Cost.** None.
+
+**A regression,** found by an independent model's test of the fix. `gpg --recv-keys` stops at any error of its optional SRV lookup, and `getnameinfo` returned `EAI_AGAIN` instead of the number.
+PTR now gets `FORMERR`, which glibc takes for final. The five SRV services of gpg and apt get the empty answer again, which can be untrue, but only makes them use the name itself.

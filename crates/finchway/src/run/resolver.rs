@@ -32,6 +32,15 @@ const FIRST_NAME_INDEX: u32 = 2;
 const TTL_SECONDS: u32 = 1;
 const MAX_QUERY_BYTES: usize = 1500;
 
+/// gpg and apt ask for these SRV records before they use the name itself, and gpg stops at any error.
+const OPTIONAL_SERVICES: [&str; 5] = [
+    "_http",
+    "_https",
+    "_openpgpkey",
+    "_pgpkey-http",
+    "_pgpkey-https",
+];
+
 const fn compute_addresses(index: u32) -> (Ipv4Addr, Ipv6Addr) {
     (
         Ipv4Addr::from_bits(FIRST_IPV4_ADDRESS.to_bits() + index),
@@ -108,7 +117,7 @@ impl NameTable {
         )))
     }
 
-    /// For a type that exits do not look up. Returns `None` if no such record can exist.
+    /// For a type that exits do not look up. Returns `None` for an empty answer.
     fn refuse_query(&mut self, query: &Query, name: &str) -> Option<ResponseCode> {
         let is_local_address = query.name.parse_arpa_name().is_ok_and(|network| {
             let address = network.addr();
@@ -117,9 +126,16 @@ impl NameTable {
         if is_local_address || matches!(name.rsplit('.').next(), Some("finch" | "localhost")) {
             return None;
         }
-        // Browsers ask for these with each name, and other programs for PTR, but need no answer.
         let kind = query.query_type;
-        if !matches!(kind, RecordType::HTTPS | RecordType::SVCB | RecordType::PTR) {
+        let service = name.split('.').next().unwrap_or_default();
+        match kind {
+            RecordType::SRV if OPTIONAL_SERVICES.contains(&service) => return None,
+            // glibc takes `NOTIMP` for a temporary failure, and `getnameinfo` then returns no number.
+            RecordType::PTR => return Some(ResponseCode::FormErr),
+            _ => {}
+        }
+        // Browsers ask for these with each name, but need no answer.
+        if !matches!(kind, RecordType::HTTPS | RecordType::SVCB) {
             self.failure_log.report_failure(format!(
                 "{}: cannot look up {kind} records; exits resolve only A and AAAA",
                 name.escape_debug()
@@ -222,7 +238,12 @@ mod tests {
             (
                 "1.2.0.192.in-addr.arpa.",
                 RecordType::PTR,
-                ResponseCode::NotImp,
+                ResponseCode::FormErr,
+            ),
+            (
+                "_pgpkey-http._tcp.a.example.",
+                RecordType::SRV,
+                ResponseCode::NoError,
             ),
             (
                 "9.0.18.198.in-addr.arpa.",

@@ -4,7 +4,7 @@
 
 use std::{
     fs::{self, File},
-    io, iter,
+    io, iter, mem,
     os::{
         fd::AsFd,
         unix::{fs::FileExt, process::ExitStatusExt},
@@ -31,6 +31,9 @@ use tokio::time::{sleep, timeout};
 
 /// A service manager signals the processes of a unit one by one, within this time.
 const GROUP_SIGNAL_DELAY: Duration = Duration::from_millis(10);
+
+/// Only an unbroken series of signals needs more.
+const MAX_OBSERVER_READS: usize = 8;
 
 /// No event reports that the program has created a process group, which it usually does at once.
 const INITIAL_GROUP_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -100,17 +103,30 @@ pub async fn wait_for_exit(program: Child, signals: SignalFd) -> io::Result<Exit
             Ok(guard) => guard?.clear_ready(),
             Err(_) => group_check_interval *= 2,
         }
-        let mut received = Vec::from_iter(iter::from_fn(|| signals.read_signal().ok()?));
-        received.retain(|info| {
-            let sender = Pid::from_raw(info.ssi_pid as i32);
-            info.ssi_signo != Signal::SIGCHLD as u32 && sender != getpid() && Some(sender) != waker
-        });
-        if !received.is_empty() {
-            sleep(GROUP_SIGNAL_DELAY).await;
-            let group_signals = observer.take_signals();
-            for info in received {
-                forward_signal(program, &info, group_signals);
+        let read_signals = || {
+            iter::from_fn(|| signals.read_signal().ok()?).filter(|info| {
+                let sender = Pid::from_raw(info.ssi_pid as i32);
+                info.ssi_signo != Signal::SIGCHLD as u32
+                    && sender != getpid()
+                    && Some(sender) != waker
+            })
+        };
+        let mut received = Vec::from_iter(read_signals());
+        if received.is_empty() {
+            continue;
+        }
+        sleep(GROUP_SIGNAL_DELAY).await;
+        // Each signal that the observer has seen must be in this batch.
+        let mut group_signals = 0;
+        for _ in 0..MAX_OBSERVER_READS {
+            received.extend(read_signals());
+            match observer.take_signals() {
+                0 => break,
+                mask => group_signals |= mask,
             }
+        }
+        for info in received {
+            forward_signal(program, &info, group_signals);
         }
     }
 }
@@ -127,8 +143,9 @@ fn forward_signal(program: Pid, info: &siginfo, group_signals: u64) {
     let is_for_group = is_from_terminal || group_signals >> (info.ssi_signo - 1) & 1 == 1;
     let receiver = match is_for_group {
         true if has_left_own_group(program) => -program.as_raw(),
-        true => return,
-        false => program.as_raw(),
+        true if is_from_terminal || getpgid(Some(program)) == Ok(getpgrp()) => return,
+        // `timeout` signals both this process and its group, and the two can merge.
+        _ => program.as_raw(),
     };
     // SAFETY: The call takes no pointer. The wrappers accept no real-time signal.
     unsafe { libc::kill(receiver, info.ssi_signo as i32) };
@@ -215,8 +232,8 @@ struct GroupObserver(Option<Child>);
 impl GroupObserver {
     fn start() -> Self {
         let mut command = Command::new("cat");
-        command.stdin(Stdio::piped()).stdout(Stdio::null());
-        Self(command.stderr(Stdio::null()).spawn().ok())
+        command.stdin(Stdio::piped()).stdout(Stdio::piped());
+        Self(command.stderr(Stdio::piped()).spawn().ok())
     }
 
     /// Returns the mask of the signals since the last call.
@@ -228,11 +245,12 @@ impl GroupObserver {
                 .find_map(|line| line.strip_prefix("ShdPnd:"))?;
             u64::from_str_radix(mask.trim(), 16).ok()
         };
-        let mask = self.0.as_ref().and_then(read_mask).unwrap_or(0);
-        if mask != 0 {
-            *self = Self::start();
+        if self.0.as_ref().and_then(read_mask).unwrap_or(0) == 0 {
+            return 0;
         }
-        mask
+        // The successor starts first, so that no signal passes unobserved.
+        let previous = mem::replace(self, Self::start());
+        previous.0.as_ref().and_then(read_mask).unwrap_or(0)
     }
 }
 

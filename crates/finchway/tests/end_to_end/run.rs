@@ -91,7 +91,11 @@ pub fn start_routed_network(arguments: &[&str]) -> (Testnet, BackgroundProcess) 
         testnet.get_node("exit0"),
         testnet.directory.path().join("hosts"),
     );
-    fs::write(&hosts_path, "192.0.2.1 web.test pool.test\n2001:db8::1 pool.test\n").unwrap();
+    fs::write(
+        &hosts_path,
+        "192.0.2.1 web.test pool.test\n2001:db8::1 pool.test\n",
+    )
+    .unwrap();
     edit_config(
         exit,
         "exit_policy = ['accept 127.0.0.1:*', 'accept 192.0.2.1:*', 'accept [2001:db8::1]:*']
@@ -262,6 +266,14 @@ fn name_resolves_to_ipv4_first_as_ftp_without_epsv_needs() {
     let testnet = Testnet::start_minimal();
     let addresses = create_script_command(&testnet, &[], "getent ahosts a.test").read_text();
     assert!(addresses.starts_with("198.1"), "{addresses}");
+}
+
+#[test]
+fn reverse_lookup_falls_back_to_the_number() {
+    let script =
+        "perl -MSocket=:all -e 'print((getnameinfo(pack_sockaddr_in(1, v192.0.2.9)))[0, 1])'";
+    let output = create_script_command(&Testnet::start_minimal(), &[], script).read_text();
+    assert_eq!(output, "192.0.2.9");
 }
 
 #[test]

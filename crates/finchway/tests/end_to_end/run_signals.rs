@@ -126,6 +126,24 @@ fn signal_for_the_process_or_its_group_arrives_once() {
 }
 
 #[test]
+fn signal_for_a_group_that_the_program_has_left_is_forwarded() {
+    let testnet = Testnet::start_minimal();
+    let program = [
+        "setsid",
+        "sh",
+        "-c",
+        "trap 'echo alarm' ALRM; trap 'echo ended; exit' TERM
+        echo $PPID; while sleep 0.05; do :; done",
+    ];
+    // The shell leads the group.
+    let mut job = Job::start(&testnet, &["sh", "-c", "\"$@\"; :", "sh"], &program);
+    send_signal(job.read_line().parse().unwrap(), Signal::ALARM);
+    assert_eq!(job.read_line(), "alarm");
+    kill_process_group(job.get_pid(), Signal::TERM).unwrap();
+    assert_eq!(job.read_line(), "ended");
+}
+
+#[test]
 fn job_stops_with_its_program_and_continues_with_either() {
     let testnet = Testnet::start_minimal();
     let script = "echo $$; kill -TSTP $$; echo continued; kill -STOP $$; getent hosts a.test";
