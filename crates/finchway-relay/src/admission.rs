@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+pub use self::capacity::compute_stream_descriptors;
 use self::{
     capacity::{Capacity, MIN_ASSUMED_RATE},
     flow_table::FlowTable,

@@ -20,7 +20,7 @@ mod source_port;
 mod throttle;
 
 pub use crate::{
-    admission::AdmissionStatus,
+    admission::{AdmissionStatus, compute_stream_descriptors},
     endpoint::{AuthorizedClients, Endpoint, EndpointSettings, EndpointStatus},
     error::DaemonError,
     relay::{

@@ -81,6 +81,11 @@ pub struct Capacity {
     pub serves_streams: bool,
 }
 
+/// Returns how many of the `max_descriptors` that a node has for connections its streams may take.
+pub fn compute_stream_descriptors(max_descriptors: usize) -> usize {
+    max_descriptors * STREAM_DESCRIPTOR_PERCENT / 100
+}
+
 impl Capacity {
     /// Returns the capacity for new users: `saturated_rate` replaces an `uplink_rate` far above it.
     pub fn apply_saturation(self) -> Self {
@@ -171,7 +176,7 @@ impl Capacity {
         let circuit_bytes = usage.circuits.lease_count as u64 * CIRCUIT_STATE_BYTES;
         compute_socket_limit(
             self.compute_available_memory(usage, STREAM_MEMORY_PERCENT, circuit_bytes),
-            self.max_descriptors * STREAM_DESCRIPTOR_PERCENT / 100,
+            compute_stream_descriptors(self.max_descriptors),
         )
     }
 

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use finchway_config::{ConfigSnapshot, NodeKind};
 use finchway_protocol::identity::Identity;
-use finchway_relay::{Endpoint, Relay};
+use finchway_relay::{Endpoint, Relay, compute_stream_descriptors};
 use finchway_storage::{DataDirectory, load_identity_key};
 use finchway_transport::{
     DataPathSettings,
@@ -169,13 +169,12 @@ fn run_dry_start<D: Daemon>(
     )
     .now_or_never()
     .expect("a takeover waits for no task")?;
-    let (limit, connection_count) = (
-        read_descriptor_limit(),
-        data_path.stream_count + data_path.link_count,
-    );
+    // Each further worker takes descriptors, and the streams resume only if links have enough.
+    let (limit, stream_count) = (read_descriptor_limit(), data_path.stream_count);
     ensure!(
-        worker_threads == 1 || connection_count + count_reserved_descriptors() <= limit,
-        "with worker_threads = {worker_threads}, the descriptor limit of {limit} has no room for {connection_count} streams and links"
+        worker_threads == 1
+            || stream_count <= compute_stream_descriptors(limit - count_reserved_descriptors()),
+        "with worker_threads = {worker_threads}, the descriptor limit of {limit} has no room for {stream_count} streams"
     );
     Ok(snapshot)
 }
@@ -197,13 +196,12 @@ enum Details {
 
 #[derive(Deserialize)]
 struct ServerStatus {
-    data_path: ConnectionCounts,
+    data_path: StreamCount,
     /// Absent at an endpoint, and in release 0.4.0.
     exit_source_addresses: Option<Vec<IpAddr>>,
 }
 
 #[derive(Deserialize)]
-struct ConnectionCounts {
+struct StreamCount {
     stream_count: usize,
-    link_count: usize,
 }

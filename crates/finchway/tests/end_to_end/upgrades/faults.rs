@@ -423,7 +423,7 @@ fn upgrade_is_refused_if_further_workers_would_take_the_descriptors_of_links() {
         fetch_status(exit)["relay"]["data_path"]["stream_count"] == 50
     });
     run_script(&format!("prlimit --pid {} --nofile=200", exit.pid));
-    edit_config(exit, "worker_threads = 36");
+    edit_config(exit, "worker_threads = 32");
     assert_contains(
         &create_upgrade_command(exit).read_error(1),
         "has no room for",
