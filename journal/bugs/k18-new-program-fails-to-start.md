@@ -21,7 +21,8 @@ which holds its address space for a grace period of RCU (75 ms with six threads,
 
 An independent test then found that more workers could leave no descriptor for the links on which streams resume, and that an upgrade accepted an absent address in `exit_source_addresses`, which a reload rejects. The check now covers both.
 
-**Cost.** The check needs as many free threads as the daemon has. The handover has version 2, and version 1 is still read. Release 0.4.0 would find the inherited lock taken and leave SIGTERM blocked, so it rejects a downgrade in place, and the daemon continues.
+**Cost.** With 100 streams on a loaded host, three alternating runs of 12 upgrades each gave medians of 37 to 57 ms for the command, against 33 to 42 ms before, and of 102 to 117 ms for the streams' pause, against 108 to 112 ms.
+The check needs as many free threads as the daemon has. The handover has version 2, and version 1 is still read. Release 0.4.0 would find the inherited lock taken and leave SIGTERM blocked, so it rejects a downgrade in place, and the daemon continues.
 
 **What remains.** A key or state file that is damaged within the milliseconds between the check and the start still ends the process, as does a lack of memory.
 The older test of a failed start damaged the key beforehand, which is now refused. It stops the process at `execve` instead, and damages the key then.
