@@ -11,7 +11,7 @@ The client's rule did not suffice unchanged at a far end:
 
 | Rule | Why |
 |---|---|
-| The reset waits until the input has paused for 1 s | The client's rule resets once all *received* data is delivered. A visitor's client may hold megabytes of a closed upload that wait for credit |
+| The reset waits until the input has paused for 0.5 s (at first 1 s) | The client's rule resets once all *received* data is delivered. A visitor's client may hold megabytes of a closed upload that wait for credit |
 | The 5 s start anew with each 16 KiB of upload, while received data waits for the server, and while a reply with its FIN is unacknowledged | Those senders may have closed. An endless download gets no more time |
 | A stream without a circuit waits, unless only its reset remains or it has been detached for 60 s | A public service nearly always has streams of killed visitors, which would make every stop take the full time |
 | After an acknowledged end of file, the reason is not `connection_reset` | The visitor would take that for an abort, and reset an application that has its complete reply |
@@ -23,7 +23,7 @@ The client's rule did not suffice unchanged at a far end:
 
 **Figures.** Both transfers complete with an end of file, with SIGTERM to the client and to `serve` (one run each).
 
-**Cost.** A stop with idle streams takes about 2 s instead of 1 s. With a stalled upload, or a visitor that went offline in the last minute, it takes 25 s.
+**Cost.** A stop with idle streams takes 0.5 s and the withdrawal, instead of 1 s, or 5 s more if one has uploaded 16 KiB. With a stalled upload, or a visitor that went offline in the last minute, it takes 25 s.
 
 ## The first rules were too narrow
 

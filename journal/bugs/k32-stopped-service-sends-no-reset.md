@@ -19,6 +19,6 @@ The service first fetches from each store, and replaces only its own descriptor.
 **Figures.** 0 of 8 downloads lack their reset, also with the visitor offline (one run each).
 
 **Cost.** Two more circuits to each store at a stop, and up to 5 s if a store is silent. Stores learn the moment of a graceful stop, which they knew to 10 minutes before.
-A visitor of 0.4 whose reset is queued for over 6 s still waits.
+A visitor of 0.4 whose reset is still queued when the circuits close still waits.
 
 **Test.** `visitor_that_was_offline_during_the_stop_gets_a_reset`.

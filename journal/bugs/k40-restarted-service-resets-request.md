@@ -11,6 +11,9 @@ A request that was on its way when they closed might have arrived, so it could n
 
 **Fix.** At its stop, a service sends an empty list of gateways on each circuit. The visitor sends that instance no further request, and fetches the descriptor. `busy` remains for the requests that cross the list.
 
-**Cost.** A circuit has three updates of its gateways at once instead of four. A visitor of 0.4 repeats a busy request in every round trip, so one that it makes while the old instance still has its circuits is usually reset (61 of 80 in that test).
+With that, 0 of 80 requests failed, but 67 of 80 of a visitor of 0.4, which repeats a busy request in every round trip. So the old instance now also ends sooner: an idle stream waits 0.5 s instead of 1 s,
+the circuits outlast the last stream by 0.3 s instead of 1 s, and a successor in the same client cancels the withdrawal. That visitor then lost 8 of 80 (one run each).
+
+**Cost.** A circuit has three updates of its gateways at once instead of four. If a transfer prolongs the stop, a request of a visitor of 0.4 on an older circuit waits for its end, and is then usually reset.
 
 **Test.** `request_reaches_a_restarted_service_while_the_previous_instance_has_streams`.

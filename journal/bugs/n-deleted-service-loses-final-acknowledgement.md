@@ -7,6 +7,6 @@ With [withdrawals](k32-stopped-service-sends-no-reset.md) alone, the hang would 
 
 **Fix.** A deleted service stays for 60 s after its last stream. It yields its slot if controllers need it for a new one.
 
-**Cost.** It is listed in `status` for that minute. A service that is stopped, and not deleted, waits only 1 s, as an endpoint does; a visitor that loses the acknowledgement just then gets a reset.
+**Cost.** It is listed in `status` for that minute. A service that is stopped, and not deleted, does not wait, like an endpoint; a visitor that loses the acknowledgement just then gets a reset.
 
 **Test.** `stem_creates_and_deletes_services` checks that the service outlasts its last stream.

@@ -16,8 +16,11 @@ use crate::{client::SHUTDOWN_TIMEOUT, hidden::HiddenNode};
 /// The last part of [`SHUTDOWN_TIMEOUT`]. It covers two exchanges with a store.
 const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A teardown overtakes queued cells, so the circuits outlast their last stream by this long.
-const LINGER_DURATION: Duration = Duration::from_secs(1);
+/// A teardown overtakes queued cells, so the circuits outlast their last stream by as long as
+/// six relays may queue a message (promise P3).
+const LINGER_DURATION: Duration = Duration::from_millis(300);
+
+const SUCCESSOR_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl HiddenNode {
     /// Stops every service, and returns within [`SHUTDOWN_TIMEOUT`].
@@ -26,6 +29,18 @@ impl HiddenNode {
         services.iter().for_each(|service| service.stop.cancel());
         for service in services {
             service.stopped.cancelled().await;
+        }
+    }
+
+    /// Returns once another instance of this node uploads its descriptor, which makes a withdrawal needless.
+    async fn wait_for_successor(&self, service: &ServiceState) {
+        let is_successor = |other: &Arc<ServiceState>| {
+            other.key.get_name() == service.key.get_name()
+                && !other.stop.is_cancelled()
+                && !other.gateways.borrow().entries.is_empty()
+        };
+        while !self.services.lock().iter().any(is_successor) {
+            sleep(SUCCESSOR_POLL_INTERVAL).await;
         }
     }
 
@@ -47,8 +62,14 @@ impl HiddenNode {
         // Until now, streams could resume over its listening circuits.
         drop(keeper);
         if service.has_had_client.load(Ordering::Relaxed) {
-            let withdrawal = timeout(WITHDRAWAL_TIMEOUT, publisher.publish_withdrawal());
-            let _ = tokio::join!(withdrawal, sleep(LINGER_DURATION * u32::from(had_streams)));
+            // A client of 0.4 sends its requests here for as long as it has a circuit.
+            let withdrawal = async {
+                tokio::select! {
+                    _ = timeout(WITHDRAWAL_TIMEOUT, publisher.publish_withdrawal()) => {}
+                    () = self.wait_for_successor(service) => {}
+                }
+            };
+            tokio::join!(withdrawal, sleep(LINGER_DURATION * u32::from(had_streams)));
         }
         let mut services = self.services.lock();
         services.retain(|other| !Arc::ptr_eq(other, service));

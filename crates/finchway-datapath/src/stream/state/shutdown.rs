@@ -12,7 +12,7 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A far end resets a stream without an upload once its input has paused for this long, which covers a
 /// request on its way. An upload may only wait for a stalled circuit, so it gets [`FLUSH_TIMEOUT`].
-const INPUT_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+const INPUT_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_UPLOAD_BYTES: u64 = 16 << 10;
 
 /// This much of a transfer restarts [`FLUSH_TIMEOUT`] at a far end. Keystrokes stay below it.
