@@ -16,7 +16,7 @@ A modified client can skip this, but it could also evade a guard's rule with sev
 **Fix.** For each hop with under three quarters of the guard's weight, a client's circuits share a meter (`HopShare`). Beyond 52% of that weight, which is what a lone client gets at a guard, it demotes the busiest by the guard's own rule.
 Above three quarters, the guard's share is already below the hop's limit of 70%. Two rules differ from the guard's:
 
-- A circuit's first 48 KiB after a pause do not count. Every download starts as low-rate, and a surge of those [has demoted typing sessions](../crowds.md#what-it-costs) at a guard.
+- A circuit's first 48 KiB do not count, and that allowance returns at 500 bytes a second. Every download starts as low-rate, and a surge of those [has demoted typing sessions](../crowds.md#what-it-costs) at a guard.
 - A circuit counts with at most 80 kB/s. Our first version lacked that. An exit declares the class of its cells, so it could have pushed any two circuits over the share, and learned whether they have one client.
 
 **The first run still failed** the original script, 20 of 20, although `greedy-low-rate:short:fast-guard` passed. The script's exit advertises 100 Mbit/s with a `bandwidth_rate` of 10, and its authority had not tested that.
@@ -26,6 +26,10 @@ Such a claim is certain to be false, so a relay now claims at most its `bandwidt
 
 In virtual time, `greedy-low-rate:short:fast-guard` has no failed stream in three seeds on each of three kernels, where every run had before.
 With the first version and one seed each on Linux 6.12, 14 other scenarios of admission and of waking load passed every check that CI requires, among them the two that [earlier rules](../crowds.md#two-rules-taken-back) had broken.
+
+**A gap in the first version**, which an independent model's test of it found. The 48 KiB returned after any pause of 2 s, so 150 sessions that fetched 15 kB every 2.1 s never counted, and 18 of another client's 20 requests failed.
+With the slow return they count (`sessions_that_poll_stay_below_the_limit_of_a_hop`), but **that case is still open**: 8, 11 and 12 of 20 requests fail, now for lack of room for a stream.
+Not traced. One guess is that a demotion ends after 4 s, so that every second or third poll of a demoted session is low-rate again.
 
 **Test.** `one_client_does_not_fill_an_exit_that_is_smaller_than_its_guard` fails without the demotion.
 

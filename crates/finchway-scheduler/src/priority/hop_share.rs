@@ -4,10 +4,7 @@
 //! the client knows which of its circuits meet at an exit. `journal/bugs/k09-client-fills-small-hop.md`
 //! has the alternatives.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Instant};
 
 use parking_lot::Mutex;
 
@@ -21,10 +18,11 @@ use crate::{RateMeter, TokenBucket};
 /// The part of a guard's uplink that a client gets when it is alone there.
 const LONE_SHARE: f64 = SHARED_FRACTION * SHARE_FACTOR / (SHARE_FACTOR + 1.0);
 
-/// A circuit counts once it has carried this much without a pause. Every download and page starts with
+/// A circuit counts only beyond a burst of this size. Every download and page starts with
 /// low-rate cells, and a surge of those ends before a demotion could help.
-const UNCOUNTED_BYTES: usize = 48 * 1024;
-const PAUSE_DURATION: Duration = Duration::from_secs(2);
+const UNCOUNTED_BYTES: f64 = 48.0 * 1024.0;
+/// That burst returns slowly, or sessions that poll would never count, however many there are.
+const UNCOUNTED_BYTES_PER_SECOND: f64 = 500.0;
 
 /// The low-rate traffic of one client's circuits through one relay. A clone shares it.
 #[derive(Clone, Debug)]
@@ -39,9 +37,7 @@ pub struct CircuitLoad {
     /// could exceed a share with any two circuits, and learn whether they have the same client.
     allowance: TokenBucket,
     bytes: RateMeter,
-    /// The low-rate bytes since the latest pause, and the time of the last of them.
-    run_bytes: usize,
-    active_at: Instant,
+    uncounted_bytes: TokenBucket,
     /// `None` while `shares` include `bytes`.
     demoted_until: Option<Instant>,
 }
@@ -72,19 +68,16 @@ impl CircuitLoad {
             shares: hops.into_iter().map(compute_limit).collect(),
             allowance: TokenBucket::new(max_rate, max_rate * BURST_SECONDS, now),
             bytes: RateMeter::new(TIME_CONSTANT, now),
-            run_bytes: 0,
-            active_at: now,
+            uncounted_bytes: TokenBucket::new(UNCOUNTED_BYTES_PER_SECOND, UNCOUNTED_BYTES, now),
             demoted_until: None,
         }
     }
 
     /// Counts low-rate cells of `wire_bytes`. Returns whether the circuit must be demoted now.
     pub fn record_cells(&mut self, wire_bytes: usize, now: Instant) -> bool {
-        if now - self.active_at >= PAUSE_DURATION {
-            self.run_bytes = 0;
-        }
-        (self.run_bytes, self.active_at) = (self.run_bytes.saturating_add(wire_bytes), now);
-        if self.run_bytes <= UNCOUNTED_BYTES
+        if self
+            .uncounted_bytes
+            .try_charge_tokens(wire_bytes as f64, now)
             || !self.allowance.try_charge_tokens(wire_bytes as f64, now)
         {
             return false;
@@ -114,6 +107,8 @@ impl CircuitLoad {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     const HOP_RATE: u64 = 1_250_000;
@@ -152,6 +147,25 @@ mod tests {
             );
             assert!(!was_demoted[circuit_count]);
         }
+    }
+
+    #[test]
+    fn sessions_that_poll_stay_below_the_limit_of_a_hop() {
+        let (start_time, period) = (Instant::now(), Duration::from_millis(2100));
+        let share = HopShare::new(start_time);
+        let create_load = |_| CircuitLoad::new([(share.clone(), HOP_RATE)], start_time);
+        let mut loads = Vec::from_iter((0..150).map(create_load));
+        for exchange_index in 0..150 * 20 {
+            let now = start_time + period * exchange_index / 150;
+            loads[exchange_index as usize % 150].record_cells(16_000, now);
+        }
+        let prioritized_count = loads
+            .iter()
+            .filter(|load| load.demoted_until.is_none())
+            .count();
+        let percent =
+            100.0 * 16_000.0 * prioritized_count as f64 / period.as_secs_f64() / HOP_RATE as f64;
+        assert!(percent < MAX_LOW_RATE_PERCENT as f64, "{percent}%");
     }
 
     #[test]
