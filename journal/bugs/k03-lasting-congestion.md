@@ -39,6 +39,9 @@ with 2 to 5 turns in 200 ms for all running downloads. Those stalled for up to 1
 But an independent test showed that this was a queue without a bound, shared by all such servers, which charged a greeting of 15 kB as a whole window. 115 of 200 connections timed out, and another user waited 14 s.
 A wait with a bound only delays the overload, and the table revealed who had been contacted. Refusing such streams is the option that we have not tried.
 
+**Deferring every restoration** cut replies. An independent test kept the downlink full from another program, and 11 of 12 servers still had a narrow window 5 s after their download.
+Restorations now pass up to 15% of the rate, with a burst of 5 s of that. That test then cut 0 and 2 of 12 replies, and the case passed three runs of three. Beyond that rate, such a reply can still be cut.
+
 ## Tests
 
 `ingress::tests::congestion` has one for the lock and the deferral, one for the deferral's bound, one for first windows and one for an upgrade.

@@ -37,6 +37,9 @@ A restored stream now also charges what its socket's send buffer still holds.
 
 We first suspended growth in `publish_counts`, which the periodic timer calls too. An existing test caught that: a download took 18 s instead of 1.4.
 
+**Transfers can live on what the reservations leave.** An independent test filled the total with idle streams, and another user's download fell from 1,460 to 30 kB/s.
+Admission now ends an eighth of `max_queue_memory` earlier, and transfers keep that eighth even if inherited streams exceed the total.
+
 The copy itself remains. The default leaves room for it. In a cgroup of 256 MiB (virtual time), the released version was killed when its 3,000 streams woke. The fixed one admitted 914, and peaked at 109 MiB while they were blocked, and at 132 in an upgrade.
 
 ## Test

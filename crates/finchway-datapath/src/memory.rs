@@ -49,6 +49,9 @@ const STANDING_QUEUE_BYTES_PER_FLOW: usize = 128 << 10;
 /// One bandwidth-delay product of 1 Gbit/s and 200 ms.
 const MIN_STANDING_QUEUE_LIMIT: usize = 24 << 20;
 
+/// Minimum windows leave this part of the limit to transfers, which would otherwise move 30 kB/s.
+const TRANSFER_DIVISOR: usize = 8;
+
 /// One window or buffer grows by at most this part of what is free.
 const GROWTH_DIVISOR: usize = 4;
 
@@ -221,6 +224,15 @@ impl MemoryTotals {
         };
         self.sum_elastic_bytes() < self.compute_elastic_limit(MAX_ADMISSION_PERCENT)
             && self.socket < self.tcp_limit / 100 * tcp_percent
+            && self.compute_unreserved_bytes() >= self.compute_transfer_bytes()
+    }
+
+    fn compute_unreserved_bytes(&self) -> usize {
+        self.total_limit.saturating_sub(self.state + self.minimum)
+    }
+
+    fn compute_transfer_bytes(&self) -> usize {
+        self.limit.min(self.total_limit) / TRANSFER_DIVISOR
     }
 
     /// Returns the elastic memory at which the total reaches `percent` of the limit.
@@ -231,7 +243,8 @@ impl MemoryTotals {
     fn compute_elastic_limit(&self, percent: usize) -> usize {
         let wake_bytes = (self.stream_count * MIN_RESEND_BUFFER_BYTES)
             .saturating_sub(self.limit / 100 * (100 - MAX_ADMISSION_PERCENT));
-        let unreserved_bytes = self.total_limit.saturating_sub(self.state + self.minimum);
+        // Inherited streams, or those from before a reload, can exceed the total.
+        let unreserved_bytes = (self.compute_unreserved_bytes()).max(self.compute_transfer_bytes());
         (self.limit / 100 * percent)
             .saturating_sub(self.state.max(wake_bytes))
             .min(unreserved_bytes / 100 * percent)
@@ -589,6 +602,22 @@ mod tests {
                 .handle_acknowledgement(0, Some(credit_limit))
                 .unwrap();
             assert_eq!(account.poll_read_size(&mut sender), expected_bytes);
+        }
+    }
+
+    #[test]
+    fn minimum_windows_end_admission_while_transfers_can_still_grow() {
+        for minimum in [61 << 20, 200 << 20] {
+            let (budget, mut account) = (MemoryBudget::new(32 << 20), MemoryAccount::default());
+            budget.set_total_limit(64 << 20);
+            let charge = Charge {
+                minimum,
+                ..Charge::default()
+            };
+            account.replace_charge(&mut Charge::default(), charge);
+            account.synchronize_with(&budget, 0, 0);
+            assert!(account.get_spare_bytes() > 512 << 10);
+            assert!(!budget.read_totals().admits_stream());
         }
     }
 

@@ -4,12 +4,13 @@ use super::server_model::{ENDLESS, Exit, RATE};
 use crate::ingress::receive_buffer::FIRST_FLIGHT_BYTES;
 
 /// Returns an exit without the privilege whose servers have fallen silent behind a queue of 100 ms.
-fn create_congested_exit() -> Exit {
+fn create_congested_exit(rate: f64) -> Exit {
     let mut exit = Exit::new();
     exit.set_rate(RATE / 20.0, RATE / 20.0);
     let keys = [(); 8].map(|()| exit.send_request(20, ENDLESS));
     exit.run_for(5000);
     (exit.downlink.shared_delay, exit.downlink.measured_delay) = (0.1, 0.1);
+    exit.set_rate(rate, rate);
     for key in keys {
         exit.streams[key].answer_bytes = exit.streams[key].sent_bytes;
     }
@@ -28,7 +29,7 @@ fn count_restrictions(exit: &Exit) -> (usize, usize) {
 
 #[test]
 fn without_the_privilege_windows_stay_narrow_and_locked_until_congestion_has_ended() {
-    let mut exit = create_congested_exit();
+    let mut exit = create_congested_exit(RATE / 20.0);
     let (narrow_count, locked_count) = count_restrictions(&exit);
     assert!(
         narrow_count > 0 && locked_count == 8,
@@ -40,8 +41,13 @@ fn without_the_privilege_windows_stay_narrow_and_locked_until_congestion_has_end
 }
 
 #[test]
+fn restorations_that_take_a_small_part_of_the_downlink_are_not_deferred_by_congestion() {
+    assert_eq!(count_restrictions(&create_congested_exit(RATE / 4.0)).0, 0);
+}
+
+#[test]
 fn lasting_congestion_defers_a_restoration_only_for_a_bounded_time() {
-    let mut exit = create_congested_exit();
+    let mut exit = create_congested_exit(RATE / 20.0);
     exit.run_for(27_000);
     assert_eq!(count_restrictions(&exit).0, 0);
 }
