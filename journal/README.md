@@ -9,6 +9,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 [`bugs/`](bugs) has one entry for each bug that was fixed or listed as known since 0.2.0: who found it, its cause, the attempts, the test and the cost. Names with `f` and a number were known at 0.2.0, those with `k` or `j` at 0.4.0, and those with `n` were found in between or later.
 
 - [base-of-0.3](bugs/base-of-0.3.md): The daemon that those fixes start from.
+- [cost-of-fixes-after-0.4](cost-of-fixes-after-0.4.md): A busy relay before and after the first fixes of 0.4.0's bugs.
 - [boundary-values](boundary-values.md): Hostile values at every position, and the fuzz targets.
 
 ## Uplink and sockets

@@ -17,3 +17,5 @@ It read the diffs and ran none of the Rust tests. No test was deleted or newly i
 | Flow table, datagram codec, line file, descriptor store, capacity test, monitor connection, pool simulation | Moves and new signatures | As strict: the same values |
 | The check "no open stream is reset" | New, and excused by no known bug | Stricter; "no stream fails" is unchanged. It matches the texts "Connection reset" and "Broken pipe", so a stream that hangs or gets a failure reply still shows only in "no stream fails" |
 | The busy relays in `.ci/run` | A failed stream, a daemon's exit and a missing report now fail | Stricter. It runs in real time, so it depends on the host (J13) |
+
+After this review, `many_joins_stay_within_the_limit_and_disturb_no_stream_or_other_service` gained a check that the host's circuits beyond the admitted ones close again. It still does not reach their peak of twice the limit, and that addition had no independent review.

@@ -464,6 +464,15 @@ fn many_joins_stay_within_the_limit_and_disturb_no_stream_or_other_service() {
         (MAX_CIRCUIT_COUNT / 2..=MAX_CIRCUIT_COUNT).contains(&peak_count),
         "{peak_count} circuits"
     );
+    // That count omits the circuits in the reserve for moves, which must close without a stream.
+    wait_until("the host has closed the circuits beyond the limit", || {
+        const LISTENER_AND_SPARE_COUNT: usize = 2 * 32 + 8;
+
+        let admitted_count = busy.get_status().circuit_count;
+        let total_count = host.client.get_status().data_path.circuit_count as usize;
+        admitted_count >= MAX_CIRCUIT_COUNT / 2
+            && total_count <= admitted_count + LISTENER_AND_SPARE_COUNT
+    });
     visitor.assert_echoes(&mut established, b"message");
     visitor.assert_echoes(
         &mut visitor.connect(keys[1].get_name()).unwrap(),

@@ -1,0 +1,18 @@
+# What the first fixes after 0.4.0 cost a busy relay
+
+The fixes of servers' windows, datagrams and memory changed the read and write paths. So we ran `busy-exit:symmetric` and `busy-middle:symmetric` with 8 s of load, in real time on an idle machine of 32 cores.
+`96198ee0` and `90a268bf` alternated, three runs each. `07509fea`, which changes an exit's restorations and memory shares, came later.
+
+| | `96198ee0` | `90a268bf` |
+|---|---|---|
+| Exit, excess p99 in ms | 20.7, 19.9, 21.7 | 62.2, 23.3, 18.8 |
+| Exit, Gbit per CPU-second | 0.53, 0.70, 0.69 | 0.63, 0.67, 0.68 |
+| Exit, peak memory in MiB | 310, 308, 313 | 333, 318, 325 |
+| Middle, excess p99 in ms | 20.5, 21.0, 23.0 | 22.5, 18.8, 21.9 |
+| Middle, Gbit per CPU-second | 1.02, 1.07, 1.07 | 1.07, 1.06, 1.13 |
+
+The new exit's first two runs missed the emulation's target (packets 23 and 5 ms late at p99, against 4), so only its third is a result. That one shows no cost in delay, about 2% in CPU time and 4% in memory.
+No stream failed in any of the twelve runs, which is why CI now requires that of both scenarios.
+
+**Not traced.** In virtual time, the goodput of `service-faults` was 5 to 11% below that of 0.4.0 in four seeds, and that of `service-saturated` 2 and 8% in two.
+The first fixes of services alone cost nothing there. The client's new limit at small hops ([k09](bugs/k09-client-fills-small-hop.md)) and the servers' windows are the next things to rule out.
