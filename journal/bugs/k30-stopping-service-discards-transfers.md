@@ -40,3 +40,6 @@ A probe could tell a dead circuit from an idle stream sooner. We did not send on
 **Cost.** A slow endless download, or a session that sends over 0.4 kB/s, now holds a stop for 25 s, as it holds an endpoint's for 30 s. A first small message whose circuit dies in the second of the stop is still lost.
 
 **Tests.** `finished_transfers_outlast_the_stop_of_serve`, `finished_transfers_outlast_the_stop_of_the_hosting_client`, `slow_reply_and_interrupted_upload_outlast_a_stop`.
+
+**Still open**, from an independent model's test of the last repair. With the visitor's packets dropped for 1.5 s, a message of 3 kB was lost at a SIGTERM in 3 of 3 runs, as in 0.4.0.
+Silence does not prove that a visitor holds nothing; an answer of the visitor after the stop would.

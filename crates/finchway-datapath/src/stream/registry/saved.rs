@@ -26,8 +26,12 @@ pub struct SavedRegistry {
     forgotten_tokens: Vec<SavedFilter>,
     expired_tokens: SavedExpiredTokens,
     /// Absent from the state of 0.4.0.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "has_no_completions")]
     lost_completions: SavedCompletions,
+}
+
+fn has_no_completions(completions: &SavedCompletions) -> bool {
+    completions.iter().all(Vec::is_empty)
 }
 
 impl StreamRegistry {
