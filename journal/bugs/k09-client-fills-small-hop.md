@@ -38,3 +38,7 @@ Not traced. One guess is that a demotion ends after 4 s, so that every second or
 - A client's busiest sessions beyond that share compete with bulk. A new relay's weight is below its capacity, so that starts early there, but never below 240 kB/s.
 - Those demotions tell an exit the same as a guard's; see the threat model.
 - The client cannot see other users' load, so two such clients together still fill the hop. So does one if the hop's line has fallen far below its weight.
+
+**The scenario is not reliable yet.** `greedy-low-rate:short:fast-guard` entered `must_pass` after eleven passes, and then failed CI on the newest kernel: 24 opens of the other client were refused.
+The slower return of the allowance is not the cause: with seven seeds on two kernels, 2 of 14 runs failed before that change and none after it. All three failures were on the newest kernel, and none was traced.
+So the bug is open in some runs, and the scenario is an expected failure with the same checks.
