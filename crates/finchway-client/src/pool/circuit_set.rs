@@ -385,6 +385,12 @@ impl CircuitSet {
         let primary = self.primary.insert(circuits.remove(0));
         let home_route = (self.home_route)
             .get_or_insert_with(|| HomeRoute::new(primary.route.clone(), primary.round_trip));
+        if kind != GroupKind::Bulk
+            && primary.is_healthy()
+            && primary.is_shorter_than(home_route.get_round_trip())
+        {
+            *home_route = HomeRoute::new(primary.route.clone(), primary.round_trip);
+        }
         // Whatever has made a circuit unusable, the streams that leave it try its route again.
         for circuit in circuits.iter().filter(|circuit| circuit.is_obsolete) {
             home_route.record_failure(&circuit.route, now);
