@@ -186,3 +186,35 @@ Not built:
 
 - **Taking all of the old circuit's data after the confirmation too.** The gap then moves to the new circuit, whenever that is the slower one.
 - **A lower limit on the tolerated gap.** Slow lines already have false stalls without any fault.
+
+## Sessions that stayed on a shorter route
+
+In 38 new seeds of `random-fault` on a release build, 10 networks did not recover. We listed every stream's routes from the histories. In nearly all of them, the start of the load had moved sessions by false stalls, and those that met a shorter route
+had stayed there. The fault then sent them to their standby, which was their home route, and nothing sent them back. Their traffic also crossed other relays than before, which explained several losses of goodput that we had blamed on the estimators.
+
+A recovery needs a placement that does not depend on past faults. There are two. Virtual time on Linux 6.12, one run each; the table has chat's median / p99 in ms, before the fault and from 10 s after it:
+
+| Seed | Old | The shortest route becomes the home route | **Sessions also leave a shorter route** |
+|---|---|---|---|
+| 81001 | 99 / 127, 99 / 148 | 98 / 121, 97 / 116 | 106 / 166, 108 / 163 |
+| 81006 | 120 / 201, 117 / 222 | 120 / 206, 110 / 201 | 193 / 307, 189 / 305 |
+| 81010 | 144 / 164, 153 / 214 | 146 / 210, 140 / 157 | 162 / 262, 201 / 233 |
+| 81016 | 98 / 120, 99 / 166 | 98 / 111, 98 / 116 | 101 / 178, 125 / 174 |
+| 81031 | 27 / 53, 26 / 47 | 29 / 140, 28 / 46 | 32 / 165, 27 / 129 |
+| 81036 | 170 / 220, 185 / 256 | 148 / 267, 185 / 220 | 191 / 271, 190 / 266 |
+| Recovered | 0 of 6 | 6 of 6 | 6 of 6, and 3 of the 4 other failed seeds |
+
+The seeds were chosen because they had failed, and any change gives other runs, so the last row overstates both gains.
+
+**The first remedy is faster, and we chose the second.** A standby has the other guard, so the first lets latency select the guard for good: an exit that provokes one stall would pin the session to the nearer one. The old code did that too, until the next fault.
+The second recovers by giving that accidental gain up: a session has the round trip that it had on an idle network, and only [its middle](fastest-middle.md) is chosen by latency. It costs one more move for each stall that has led to a shorter route.
+The commit "Make a session's shortest route its home route" has the first.
+
+A session whose round trip is unchanged still stays, which saves the moves of all networks with equal delays. One that has left a slow circuit returns once that is timely again.
+
+## A transfer that had left a slow route for good
+
+In seed 81033 the lines were slow for 10 s. One download's old circuit needed over 4 s to drain, so the download never returned, and goodput ended at 72%. In 81031 a crowded start had the same effect, without any fault.
+Such a transfer now tries its route after about 120 s, and then after as long as the outage has lasted. That ends the failure, but not within 10 s.
+
+Not built: an early attempt. No probe shows a relay's rate, so each attempt at a relay that is still slow costs the transfer another stall, and P4 comes before goodput.

@@ -62,7 +62,7 @@ pub fn plan_next_build(state: &mut State) -> bool {
 
 /// Moves a group's streams to the route on which they started, and builds that circuit if necessary.
 pub fn return_to_home_route(state: &mut State, id: GroupId) {
-    if !state.groups[id].may_return_home() || !state.groups[id].benefits_from_return() {
+    if !state.groups[id].may_return_home() || !state.groups[id].needs_return() {
         return;
     }
     // On a congested line, every route seems longer than the home route was.

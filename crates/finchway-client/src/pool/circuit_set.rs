@@ -202,18 +202,21 @@ impl CircuitSet {
         }
     }
 
-    /// Returns whether the home route had a clearly shorter round trip than the primary has.
-    pub fn has_shorter_home_route(&self) -> bool {
+    /// Returns whether the round trips of the home route and the primary clearly differ.
+    pub fn has_changed_round_trip(&self) -> bool {
         let home = self.home_route.as_ref().and_then(HomeRoute::get_round_trip);
         let current = self.primary.as_ref().and_then(|primary| primary.round_trip);
-        is_shorter(home, current)
+        is_shorter(home, current) || is_shorter(current, home)
     }
 
     /// Returns the primary if it is healthy and has the home route.
     pub fn get_home_primary(&self) -> Option<&Circuit> {
-        let home_route = self.home_route.as_ref()?;
         (self.primary.as_ref())
-            .filter(|primary| primary.is_healthy() && home_route.has_relays_of(&primary.route))
+            .filter(|primary| primary.is_healthy() && self.has_home_route(primary))
+    }
+
+    fn has_home_route(&self, circuit: &Circuit) -> bool {
+        (self.home_route.iter()).any(|home_route| home_route.has_relays_of(&circuit.route))
     }
 
     /// Makes the streams move to the route of `circuit`, as they return after an outage.
@@ -290,6 +293,9 @@ impl CircuitSet {
             if let Some(home_route) = &mut self.home_route {
                 match (health, circuit.stalled_at) {
                     (CircuitHealth::Stalled, _) => home_route.record_failure(&circuit.route, now),
+                    (_, None) if circuit.was_slow && may_return => {
+                        home_route.record_failure(&circuit.route, now);
+                    }
                     (CircuitHealth::Overdue, _) | (_, None) => {}
                     (_, Some(time)) => home_route.record_stall_end(&circuit.route, now - time),
                 }
@@ -385,12 +391,6 @@ impl CircuitSet {
         let primary = self.primary.insert(circuits.remove(0));
         let home_route = (self.home_route)
             .get_or_insert_with(|| HomeRoute::new(primary.route.clone(), primary.round_trip));
-        if kind != GroupKind::Bulk
-            && primary.is_healthy()
-            && primary.is_shorter_than(home_route.get_round_trip())
-        {
-            *home_route = HomeRoute::new(primary.route.clone(), primary.round_trip);
-        }
         // Whatever has made a circuit unusable, the streams that leave it try its route again.
         for circuit in circuits.iter().filter(|circuit| circuit.is_obsolete) {
             home_route.record_failure(&circuit.route, now);
@@ -445,7 +445,7 @@ impl CircuitSet {
     }
 
     /// If the streams have left `standby` for a stall that is over, they return at once if it is
-    /// the shorter route, and otherwise when their move is overdue.
+    /// the shorter route and `primary` is not their home route, and otherwise when their move is overdue.
     fn get_return_time(
         &self,
         primary: &Circuit,
@@ -456,7 +456,8 @@ impl CircuitSet {
         if standby.active_at.is_none() || !standby.accepts_optional_move() {
             return None;
         }
-        (standby.is_shorter_former_primary(primary) && kind != GroupKind::Bulk)
+        let is_shorter = standby.is_shorter_former_primary(primary);
+        (is_shorter && kind != GroupKind::Bulk && !self.has_home_route(primary))
             .then_some(now)
             .or(self.move_deadline)
     }

@@ -221,9 +221,10 @@ impl Group {
         self.has_streams() && self.circuits.has_healthy_primary()
     }
 
-    /// Returns whether the group carries a long transfer, or has left a shorter route.
-    pub fn benefits_from_return(&self) -> bool {
-        self.kind == GroupKind::Bulk || self.circuits.has_shorter_home_route()
+    /// Returns whether the group carries a long transfer, or a move has changed its round trip. Staying
+    /// on a shorter route would let latency select the guard.
+    pub fn needs_return(&self) -> bool {
+        self.kind == GroupKind::Bulk || self.circuits.has_changed_round_trip()
     }
 
     /// A new standby has to improve on the current one, and any circuit has to differ from those

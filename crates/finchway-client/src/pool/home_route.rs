@@ -4,7 +4,7 @@
 //!
 //! A fault moves all transfers to the relays that still work, where they would stay and share
 //! less bandwidth. Returning restores their spread without measuring a route, so no relay can steer
-//! it. Other streams return only if their new route is longer. See `journal/home-routes.md`.
+//! it. Other streams return unless their round trip is unchanged. See `journal/home-routes.md`.
 
 use std::time::{Duration, Instant};
 
@@ -20,6 +20,9 @@ const MIN_RECOVERY_DURATION: Duration = Duration::from_secs(10);
 /// A stall ends once the circuit has delivered its queued cells. One that outlasts the timeout of a
 /// teardown shows a relay that works but has become slow.
 const MAX_BRIEF_STALL: Duration = Duration::from_secs(4);
+/// Only a return shows whether that relay is fast again, and a failed one costs a stall. So these
+/// attempts are apart by the whole outage, and at least by this.
+const MIN_DEGRADED_RETURN_DELAY: Duration = Duration::from_secs(120);
 
 pub struct HomeRoute {
     route: Route,
@@ -34,12 +37,12 @@ pub struct HomeRoute {
 enum HomeState {
     /// The streams use the route, or have left it although it works.
     Intact { returned_at: Option<Instant> },
-    /// A circuit over the route was torn down, became obsolete, or stalled. A
+    /// A circuit over the route was torn down, became obsolete, stalled, or is no longer slow. A
     /// route that has replaced another also starts in this state.
     Failed,
     /// As `Failed`, and the streams move as soon as a healthy circuit has the route.
     Returning,
-    /// The route is slow, which a new circuit would not show. The streams do not return.
+    /// The route is slow, which a new circuit would not show. The streams rarely try it.
     Degraded,
 }
 
@@ -74,8 +77,13 @@ impl HomeRoute {
 
     /// Returns when the next attempt to return is due, if the group's circuits do not change.
     pub fn compute_return_time(&self, now: Instant) -> Option<Instant> {
-        let outage = now - self.failed_at.filter(|_| self.has_failed())?;
-        Some(now + add_jitter(MIN_RETURN_DELAY.max(outage / OUTAGE_DIVISOR)))
+        let outage = now - self.failed_at?;
+        let delay = match self.state {
+            HomeState::Intact { .. } => return None,
+            HomeState::Degraded => MIN_DEGRADED_RETURN_DELAY.max(outage),
+            _ => MIN_RETURN_DELAY.max(outage / OUTAGE_DIVISOR),
+        };
+        Some(now + add_jitter(delay))
     }
 
     pub fn record_failure(&mut self, route: &Route, now: Instant) {
@@ -101,7 +109,7 @@ impl HomeRoute {
     }
 
     pub fn start_return(&mut self) {
-        if self.has_failed() {
+        if !matches!(self.state, HomeState::Intact { .. }) {
             self.state = HomeState::Returning;
         }
     }

@@ -330,6 +330,48 @@ fn a_session_returns_after_an_outage_only_to_a_shorter_route() {
     }
 }
 
+#[test]
+fn a_session_does_not_stay_on_the_shorter_route_of_its_other_guard() {
+    for health in [CircuitHealth::Stalled, CircuitHealth::Slow] {
+        let mut simulation = start_with_stream();
+        let create_event =
+            |milliseconds| CircuitEvent::RoundTrip(Duration::from_millis(milliseconds));
+        simulation.send_circuit_event(0, create_event(100));
+        let home_id = simulation.streams[0].circuit_id.unwrap();
+        simulation.send_circuit_event(0, CircuitEvent::Health(health));
+        assert_ne!(simulation.streams[0].circuit_id, Some(home_id));
+        simulation.send_circuit_event(0, create_event(50));
+        simulation.advance_time(1.0);
+        let event = CircuitEvent::Health(CircuitHealth::Responsive);
+        simulation.send_event(Event::Circuit(home_id, event));
+        simulation.advance_time(4.0);
+        for _ in 0..10 {
+            assert_eq!(
+                simulation.streams[0].circuit_id,
+                Some(home_id),
+                "{health:?}"
+            );
+            simulation.advance_time(1.0);
+        }
+    }
+}
+
+#[test]
+fn transfer_rarely_tries_a_route_that_has_been_slow() {
+    let mut simulation = start_with_stream();
+    simulation.send_stream_event(0, StreamEvent::SustainedBulk);
+    let (relays, mut return_count) = (simulation.get_relays(0), 0);
+    stall_circuit(&mut simulation, 5.0);
+    for _ in 0..1500 {
+        simulation.advance_time(1.0);
+        if simulation.get_relays(0) == relays {
+            stall_circuit(&mut simulation, 5.0);
+            return_count += 1;
+        }
+    }
+    assert!((2..=7).contains(&return_count), "{return_count} returns");
+}
+
 /// Stalls the stream's circuit for `duration_seconds`, and returns that circuit.
 fn stall_circuit(simulation: &mut Simulation, duration_seconds: f64) -> Option<CircuitId> {
     let circuit_id = simulation.streams[0].circuit_id;
