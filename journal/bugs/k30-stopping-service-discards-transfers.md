@@ -41,5 +41,19 @@ A probe could tell a dead circuit from an idle stream sooner. We did not send on
 
 **Tests.** `finished_transfers_outlast_the_stop_of_serve`, `finished_transfers_outlast_the_stop_of_the_hosting_client`, `slow_reply_and_interrupted_upload_outlast_a_stop`.
 
-**Still open**, from an independent model's test of the last repair. With the visitor's packets dropped for 1.5 s, a message of 3 kB was lost at a SIGTERM in 3 of 3 runs, as in 0.4.0.
-Silence does not prove that a visitor holds nothing; an answer of the visitor after the stop would.
+## Silence is no proof
+
+An independent model's test of the last repair dropped the visitor's packets for 1.5 s. A closed message of 3 kB was then lost at a SIGTERM in 3 of 3 runs, as in 0.4.0.
+
+**Fix.** We send the probe after all, but one for each circuit, which a client's limit covers (`request_shutdown_receipt`). One for each stream would not do: their timers run at different times, so they would not share a cell.
+A stream's 0.5 s and 5 s start only with that receipt, or with the receipt for its latest move. The 0.5 s stay, because a visitor that was paused reads its sockets only after it has answered.
+If the circuit is torn down instead, the stream waits for its resume as before.
+
+| Stop, and the visitor's stall | Before | After |
+|---|---|---|
+| A service, 1.5 s | 0 of 3 complete | 3 of 3 |
+| An exit, 1.5 s and 8 s | Not measured | Complete, one run each. It does not use this rule: all streams continue for `shutdown_timeout`, as at an endpoint |
+
+**Cost.** A stop takes one more round trip, and up to 25 s if a visitor does not answer. A message that is written after the receipt can still cross the reset, as over TCP.
+
+**Test.** `small_messages_of_a_stalled_visitor_outlast_a_stop`, which fails without the fix.

@@ -99,6 +99,8 @@ pub(crate) struct Multiplexer {
     pub finished_streams: VecDeque<(u64, StreamKey)>,
     /// Used by a far end only.
     pub recent_completions: RecentCompletions,
+    /// The number of the one probe that a far end sends for the shutdown of all its streams.
+    pub shutdown_probe: Option<u64>,
     pub monitor: Monitor,
     pub input_filter: InputFilter,
     pub send_queue: SendQueue,
@@ -140,6 +142,7 @@ impl Multiplexer {
             finished_streams: VecDeque::new(),
             departed_streams: BTreeMap::new(),
             recent_completions: RecentCompletions::default(),
+            shutdown_probe: None,
             monitor: Monitor::new(is_client, now),
             input_filter: InputFilter::default(),
             send_queue: SendQueue::new(now),

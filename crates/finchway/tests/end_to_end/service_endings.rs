@@ -202,6 +202,31 @@ fn slow_reply_and_interrupted_upload_outlast_a_stop() {
 }
 
 #[test]
+fn small_messages_of_a_stalled_visitor_outlast_a_stop() {
+    let (testnet, (server, connections)) = (start_network(), start_accepting_server());
+    let (visitor, host) = (&testnet.manifest.clients[0], &testnet.manifest.clients[1]);
+    let (session, destination) = serve_publicly(host, "site", server);
+    let (streams, servers): (Vec<_>, Vec<_>) = (0..20)
+        .map(|_| {
+            let stream = testnet.open_stream(&destination);
+            (stream, connections.recv_timeout(TIMEOUT).unwrap())
+        })
+        .unzip();
+    send_signal(visitor.pid, Signal::STOP);
+    for mut stream in streams {
+        stream.write_all(b"message").unwrap();
+    }
+
+    drop(session);
+    // Longer than the timeout of an idle stream, and too short for a teardown.
+    thread::sleep(Duration::from_millis(1500));
+    send_signal(visitor.pid, Signal::CONT);
+    for server in servers {
+        assert_eq!(read_until_end(server), (b"message".to_vec(), Ok(())));
+    }
+}
+
+#[test]
 fn accepted_message_outlasts_an_outage_of_the_service() {
     let (testnet, (server, connections)) = (start_network(), start_accepting_server());
     let (visitor, host) = (&testnet.manifest.clients[0], &testnet.manifest.clients[1]);

@@ -278,6 +278,37 @@ impl Sessions {
         }
     }
 
+    /// Returns whether a stream that is shutting down still awaits its client's first receipt since
+    /// then, or since its move. Data that the client had accepted earlier may be on a stalled circuit.
+    pub(super) fn request_shutdown_receipt(
+        &mut self,
+        key: StreamKey,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) -> bool {
+        let stream = &*self.streams[key];
+        if !stream.needs_shutdown_receipt() {
+            return false;
+        }
+        let Some(attachment) = &stream.attachment else {
+            return false;
+        };
+        let (channel, confirmation_probe) = (attachment.channel, attachment.confirmation_probe);
+        let Some(multiplexer) = forwarder.get_multiplexer(channel) else {
+            return false;
+        };
+        // A client closes the circuit after a few probes that it has not caused.
+        let is_new = multiplexer.shutdown_probe.is_none();
+        let prober = &mut multiplexer.monitor.prober;
+        let number = *(multiplexer.shutdown_probe).get_or_insert_with(|| prober.require_probe());
+        let awaits_receipt =
+            number.max(confirmation_probe.unwrap_or(0)) > prober.get_answered_probe_count();
+        if is_new {
+            self.schedule_messages(channel, forwarder, context);
+        }
+        awaits_receipt
+    }
+
     pub fn close_expendable_streams(&mut self, forwarder: &mut Forwarder, context: &mut Context) {
         for key in self.streams.collect_key_slice(0, 1) {
             self.close_if_expendable(key, forwarder, context);

@@ -448,7 +448,9 @@ impl Sessions {
         if self.is_resetting_streams {
             stream.start_shutdown(now);
         }
-        if let Some(reason) = stream.update_shutdown(now) {
+        let awaits_receipt = self.request_shutdown_receipt(key, forwarder, context);
+        let stream = &mut *self.streams[key];
+        if let Some(reason) = stream.update_shutdown(awaits_receipt, now) {
             return self.discard_stream(key, reason, forwarder, context);
         }
         // Only a receipt is missing, which is not worth the wait for another circuit.

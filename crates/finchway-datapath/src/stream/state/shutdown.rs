@@ -10,8 +10,8 @@ use crate::stream::ending::{EndingEvent, PeerState};
 /// How long the stream passes data on before it discards the rest. This outlasts a teardown.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A far end resets a stream without an upload once its input has paused for this long, which covers a
-/// request on its way. An upload may only wait for a stalled circuit, so it gets [`FLUSH_TIMEOUT`].
+/// A far end resets a stream without an upload once its client has sent a receipt, and its input has
+/// then paused for this long. An upload may only wait for credit, so it gets [`FLUSH_TIMEOUT`].
 const INPUT_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_UPLOAD_BYTES: u64 = 16 << 10;
 
@@ -53,9 +53,17 @@ impl StreamState {
         }
     }
 
+    /// Returns whether this far end is shutting down, and its client may hold data for it.
+    pub fn needs_shutdown_receipt(&self) -> bool {
+        self.shutdown.is_some()
+            && matches!(self.side, Side::Far(_))
+            && !self.receiver.is_ended()
+            && self.get_pending_reset().is_none()
+    }
+
     /// After [`Self::start_shutdown`], ends the stream once its socket holds no data, so that the reset
     /// follows what has been read. Returns the reason if the stream is to be discarded instead.
-    pub fn update_shutdown(&mut self, now: Instant) -> Option<ResetReason> {
+    pub fn update_shutdown(&mut self, awaits_receipt: bool, now: Instant) -> Option<ResetReason> {
         self.shutdown.as_ref()?;
         let connection = self.connection.as_ref()?;
         let is_far_end = matches!(self.side, Side::Far(_));
@@ -63,6 +71,7 @@ impl StreamState {
             && self.needs_circuit()
             && !self.is_draining()
             && !(is_far_end && (self.is_expendable(now) || self.get_pending_reset().is_some()));
+        let waits_for_peer = waits_for_circuit || awaits_receipt;
         let holds_accepted_data = is_far_end && self.holds_accepted_data();
         let is_output_flushed = self.is_output_flushed();
         let has_backlog =
@@ -75,10 +84,10 @@ impl StreamState {
             || (has_backlog
                 && offsets.acknowledged >= previous.acknowledged + PROGRESS_BYTES
                 && offsets.acknowledged < start.acknowledged + MAX_HIDDEN_REPLY_BYTES);
-        if waits_for_circuit || holds_accepted_data || (is_far_end && has_progress) {
+        if waits_for_peer || holds_accepted_data || (is_far_end && has_progress) {
             (shutdown.deadline, shutdown.deadline_offsets) = (now + FLUSH_TIMEOUT, offsets);
         }
-        if waits_for_circuit || !is_output_flushed || offsets.received > shutdown.last_input.1 {
+        if waits_for_peer || !is_output_flushed || offsets.received > shutdown.last_input.1 {
             shutdown.last_input = (now, offsets.received);
         }
         let is_expired = now >= shutdown.deadline;
