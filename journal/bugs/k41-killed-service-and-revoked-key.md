@@ -8,7 +8,9 @@ A key was revoked while its holder was offline for 8 s. Its stream had no reset 
 
 **Cause.** That answer failed only requests without an instance. **Fix.** It also fails the streams of an instance that none of its gateways leads to any more.
 Our first version accepted two rejections, as for a request. An independent model's test then reset authorized sessions in 4 of 6 runs: two or three stores had missed the key's addition, and the host was offline for 30 s.
-Such a fetch now asks every store, and a descriptor that lists the key counts unless a rejection has a higher revision. It can still err if only outdated stores answer.
+Such a fetch now asks every store, and a descriptor that lists the key counts unless a rejection has a higher revision.
+That still erred if only outdated stores answered. A session now keeps the day and revision of the latest descriptor that it has opened, and only a later one can end its streams (`only_a_later_revision_revokes_an_authorized_key`).
+Revisions of different days cannot be compared, so any of a later day counts. Ignoring those would leave a long session without its reset for 15 minutes.
 The reset now takes 11 s after the outage (one run).
 
 **Test.** `visitor_whose_key_is_revoked_during_its_outage_gets_a_reset`.

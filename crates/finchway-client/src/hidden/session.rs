@@ -32,7 +32,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use self::{
-    fetch::FetchedDescriptor,
+    fetch::{DescriptorVersion, FetchedDescriptor},
     instance::Instance,
     join::{CircuitUpdate, JoinTask},
     lane::{Lane, LaneCircuit},
@@ -102,6 +102,8 @@ pub struct Session {
     fetch_task: Option<Task>,
     /// Of the latest fetch. Only then can its rejection end streams, since some stores may be outdated.
     asks_every_store: bool,
+    /// Of the latest descriptor that this client could open.
+    authorized_version: Option<DescriptorVersion>,
     /// The fetches since the service last confirmed a stream.
     fetch_count: u32,
     next_fetch_time: Instant,
@@ -133,6 +135,7 @@ impl Session {
             failed_hops: HashMap::new(),
             fetch_task: None,
             asks_every_store: false,
+            authorized_version: None,
             fetch_count: 0,
             next_fetch_time: Instant::now(),
             obstacle: StreamError::Unreachable {
@@ -255,8 +258,10 @@ impl Session {
         match result {
             Ok(FetchedDescriptor {
                 contents,
+                version,
                 is_provisional,
             }) => {
+                self.authorized_version = self.authorized_version.max(Some(version));
                 let key = contents.instance_key;
                 // An outdated store must not lead away from a successor that works.
                 let is_outdated = (contents.entries.is_empty()
@@ -478,7 +483,7 @@ impl Session {
         let (updates, client_key) = (self.updates.clone(), self.client_key.clone());
         let attempt_index = self.fetch_count as usize;
         self.asks_every_store = (self.streams.values()).any(|stream| stream.instance.is_some());
-        let asks_every_store = self.asks_every_store;
+        let authorized_version = self.authorized_version.filter(|_| self.asks_every_store);
         let task = self.node.tasks.spawn_task(async move {
             let result = node
                 .fetch_descriptor(
@@ -486,7 +491,7 @@ impl Session {
                     name,
                     client_key.as_ref(),
                     attempt_index,
-                    asks_every_store,
+                    authorized_version,
                 )
                 .await;
             let _ = updates.send(Update::Fetched(result));

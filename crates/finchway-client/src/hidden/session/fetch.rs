@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use finchway_directory::hidden::{DescriptorContents, OpenError, ServiceName, StoreAnswer};
+use finchway_directory::hidden::{Day, DescriptorContents, OpenError, ServiceName, StoreAnswer};
 use finchway_protocol::{
     frame::CircuitPurpose, handshake::OnionKey, hop::HopRole, identity::Identity,
 };
@@ -22,48 +22,75 @@ use crate::{
 /// A store that has not answered by then may be paused, so the client asks the next one as well.
 const STORE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Each day has its own revisions.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DescriptorVersion {
+    day: Day,
+    revision: u64,
+}
+
 pub struct FetchedDescriptor {
     pub contents: DescriptorContents,
+    pub version: DescriptorVersion,
     /// Its store may have returned with an old disk, so a newer descriptor may exist.
     pub is_provisional: bool,
 }
 
 /// The answers of one fetch. Provisional ones are no evidence against a service or a client's key.
-#[derive(Default)]
 struct AnswerTally {
+    day: Day,
+    /// Of the latest descriptor that has listed the client's key. An earlier one cannot revoke that.
+    authorized_version: Option<DescriptorVersion>,
     miss_count: usize,
     rejection_count: usize,
     /// The highest revision that does not list the client's key.
     rejection_revision: u64,
     has_provisional_answer: bool,
-    /// A usable descriptor and its revision: the one that is not provisional, or else the highest.
-    best: Option<(u64, FetchedDescriptor)>,
+    /// A usable descriptor: the one that is not provisional, or else the highest revision.
+    best: Option<FetchedDescriptor>,
 }
 
 impl AnswerTally {
+    fn new(day: Day, authorized_version: Option<DescriptorVersion>) -> Self {
+        Self {
+            day,
+            authorized_version,
+            miss_count: 0,
+            rejection_count: 0,
+            rejection_revision: 0,
+            has_provisional_answer: false,
+            best: None,
+        }
+    }
+
     fn add_answer(
         &mut self,
         answer: StoreAnswer,
         name: &ServiceName,
         client_key: Option<&OnionKey>,
     ) {
-        let is_provisional = answer.is_provisional;
+        let (day, is_provisional) = (self.day, answer.is_provisional);
         let opened =
             (answer.descriptor).map(|held| (held.get_revision(), held.open(name, client_key)));
         match opened {
             Some((revision, Ok(_))) if revision < self.rejection_revision => {}
             Some((revision, Ok(contents))) => {
-                if !is_provisional || (self.best.as_ref()).is_none_or(|best| revision > best.0) {
-                    self.best = Some((
-                        revision,
-                        FetchedDescriptor {
-                            contents,
-                            is_provisional,
-                        },
-                    ));
+                let version = DescriptorVersion { day, revision };
+                if !is_provisional || (self.best.as_ref()).is_none_or(|best| version > best.version)
+                {
+                    self.best = Some(FetchedDescriptor {
+                        contents,
+                        version,
+                        is_provisional,
+                    });
                 }
             }
             _ if is_provisional => self.has_provisional_answer = true,
+            Some((revision, Err(OpenError::NotAuthorized)))
+                if Some(DescriptorVersion { day, revision }) <= self.authorized_version =>
+            {
+                self.has_provisional_answer = true;
+            }
             Some((revision, Err(OpenError::NotAuthorized))) => {
                 self.rejection_count += 1;
                 self.rejection_revision = self.rejection_revision.max(revision);
@@ -74,7 +101,7 @@ impl AnswerTally {
 
     fn into_result(self, store_count: usize) -> Result<FetchedDescriptor, StreamError> {
         match self.best {
-            Some((_, descriptor)) => Ok(descriptor),
+            Some(descriptor) => Ok(descriptor),
             None if self.rejection_count > 0 => Err(StreamError::ServiceNotAuthorized),
             None if 2 * self.miss_count > store_count => Err(StreamError::ServiceNotFound),
             None if self.has_provisional_answer => Err(StreamError::StoresCatchingUp),
@@ -90,14 +117,15 @@ impl HiddenNode {
     /// after every store has answered or failed, since a single one may hold the descriptor.
     ///
     /// `attempt_index` selects the first store, so that an outdated one does not answer every fetch.
-    /// Only attempt 0 ends at a provisional descriptor. With `asks_every_store`, rejections do not end it early.
+    /// Only attempt 0 ends at a provisional descriptor. A session with streams at stake passes
+    /// `authorized_version`: only later revisions count as rejections then, and do not end it early.
     pub(super) async fn fetch_descriptor(
         self: &Arc<Self>,
         path: &ClientPath,
         name: ServiceName,
         client_key: Option<&OnionKey>,
         attempt_index: usize,
-        asks_every_store: bool,
+        authorized_version: Option<DescriptorVersion>,
     ) -> Result<FetchedDescriptor, StreamError> {
         let was_outdated = self.shared.subscriber.is_outdated();
         let view = self.get_view()?;
@@ -113,7 +141,10 @@ impl HiddenNode {
         stores.rotate_left(attempt_index % store_count);
 
         let (mut stores, mut requests) = (stores.into_iter(), FuturesUnordered::new());
-        let (mut avoidance, mut tally) = (Avoidance::default(), AnswerTally::default());
+        let (mut avoidance, mut tally) = (
+            Avoidance::default(),
+            AnswerTally::new(day, authorized_version),
+        );
         loop {
             if let Some(store) = stores.next() {
                 let route = self.select_client_route(&view, path, store, &avoidance)?;
@@ -135,9 +166,9 @@ impl HiddenNode {
                 Err(_) => {}
             }
             let is_complete = match &tally.best {
-                Some((_, best)) => !best.is_provisional || attempt_index == 0 || stores.len() == 0,
+                Some(best) => !best.is_provisional || attempt_index == 0 || stores.len() == 0,
                 // One store may have a revision from before this key was listed.
-                None => tally.rejection_count > 1 && !asks_every_store,
+                None => tally.rejection_count > 1 && authorized_version.is_none(),
             };
             if is_complete {
                 break;
@@ -174,7 +205,7 @@ fn order_stores(mut pairs: Vec<Vec<Identity>>) -> Vec<Identity> {
 mod tests {
     use std::collections::HashSet;
 
-    use finchway_directory::hidden::{Day, ServiceDescriptor, ServiceKey};
+    use finchway_directory::hidden::{ServiceDescriptor, ServiceKey};
     use finchway_protocol::handshake::OnionPublicKey;
 
     use super::*;
@@ -218,7 +249,7 @@ mod tests {
             ([(&first, true), (&second, true), (&first, true)], Ok(2)),
             ([(&None, true), (&second, true), (&first, false)], Ok(1)),
         ] {
-            let mut tally = AnswerTally::default();
+            let mut tally = AnswerTally::new(Day(1), None);
             for (descriptor, is_provisional) in answers {
                 let descriptor = descriptor.clone();
                 tally.add_answer(
@@ -235,6 +266,38 @@ mod tests {
                 result.map(|fetched| fetched.contents.instance_key.0[0]),
                 expected
             );
+        }
+    }
+
+    #[test]
+    fn only_a_later_revision_revokes_an_authorized_key() {
+        let (key, other_clients) = (
+            ServiceKey::generate(),
+            [OnionKey::generate().get_public_key()],
+        );
+        let contents = DescriptorContents {
+            instance_key: OnionPublicKey([1; 32]),
+            entries: Vec::new(),
+        };
+        let authorized_version = DescriptorVersion {
+            day: Day(1),
+            revision: 5,
+        };
+        for (day, revision, expected_error) in [
+            (Day(1), 4, StreamError::StoresCatchingUp),
+            (Day(0), 9, StreamError::StoresCatchingUp),
+            (Day(1), 6, StreamError::ServiceNotAuthorized),
+            (Day(2), 1, StreamError::ServiceNotAuthorized),
+        ] {
+            let mut tally = AnswerTally::new(day, Some(authorized_version));
+            let descriptor =
+                ServiceDescriptor::seal(&key, day, revision, &contents, Some(&other_clients));
+            let answer = StoreAnswer {
+                descriptor: descriptor.ok(),
+                is_provisional: false,
+            };
+            tally.add_answer(answer, &key.get_name(), None);
+            assert_eq!(tally.into_result(6).err(), Some(expected_error));
         }
     }
 
