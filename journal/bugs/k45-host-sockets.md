@@ -20,7 +20,7 @@ The environment's paths count only if they are sockets. The run enters the data 
 |---|---|
 | Landlock's `RESOLVE_UNIX` | **The default where it exists** (Linux 7.1). It has exactly these semantics, and covers every call. But any file rule makes the kernel deny `mount`: `unshare -m` failed in a trial, and so would bubblewrap |
 | A seccomp notification, after which the kernel executes the call | **For older kernels, and for `--allow-mounts`** |
-| A notification, after which the supervisor executes the call | Not built. It has no race, but peers would see the supervisor's process and user in `SO_PEERCRED` and `SCM_CREDENTIALS`, and it would have to repeat all of `sendmsg` |
+| A notification, after which the supervisor executes the call | [Later built for `connect`](#the-race-under-the-supervisor). It has no race, but peers would see the supervisor's process and user in `SO_PEERCRED` and `SCM_CREDENTIALS`, and it would have to repeat all of `sendmsg` |
 | Denying Unix datagram sockets, to leave `sendmsg` alone | Not built. Programs use such pairs internally |
 
 Seccomp alone would have been less code, but taxes every `sendmsg` and cannot close the race. Landlock alone would not start on any stable distribution.
@@ -31,7 +31,7 @@ Seccomp alone would have been less code, but taxes every `sendmsg` and cannot cl
 | The same as 32-bit calls, and `socketcall` | Denied | Denied. x32 gets `ENOSYS` |
 | io_uring | Denied | `io_uring_setup` gets `ENOSYS` |
 | Links, bind mounts, `/proc/self/cwd`, `/dev/fd` | Denied | Denied: it resolves the path under the caller's root, and compares inodes |
-| Another thread changes the address after the check | Denied in 20,000 tries | **Possible.** It takes a hostile program, which can already write the user's files |
+| Another thread changes the address after the check | Denied in 20,000 tries | Denied for `connect`. **Possible for a datagram**; see below |
 
 Details of the supervisor that were not obvious:
 
@@ -57,8 +57,8 @@ A private copy of `/etc` would have had no gap, but root's writes there would fa
 | gpg-agent deleted the host's socket after `EACCES`, which ended the host's agent | The poll's mounts had prevented that by accident. Sockets that exist at the start are now mounted on themselves |
 | An allowed directory under `/run` stayed empty if the run had created that path | Fixed by comparing inodes. 0.4.0 had it too |
 | A second run of the Chromium recipe no longer reaches the first, and opened the same profile | Runs are now closed to each other. The recipe takes a lock |
-| Landlock refuses a move into an allowed directory, since the file would gain a right | Open. It is the kernel's rule |
-| Under the supervisor, 1 to 6 of 1,500 connections of a Python program failed with a signal every 10 to 2 ms | Open. The supervisor never sees such a call. A filter cannot exempt TCP, since a path can have the length of an IP address |
+| Landlock refuses a move into an allowed directory, since the file would gain a right | Open (`file_can_be_renamed_into_an_allowed_directory`). The kernel compares the rights of any moved file, also one that is no socket. The supervisor passes that test, but selecting it for each allowed directory would bring its two open bugs to every such run |
+| Under the supervisor, 1 to 6 of 1,500 connections of a Python program failed with a signal every 10 to 2 ms | Open. The supervisor never sees such a call. A filter cannot exempt TCP, since a path can have the length of an IP address. Executing the call in the supervisor does not help, since the signal comes before the notification is read (`signal_interrupts_no_connect_that_does_not_block`). Only ptrace stops a call without `EINTR`, and it would exclude debuggers and crash handlers |
 
 ## Tests and cost
 
@@ -72,3 +72,34 @@ Microseconds per operation, in three alternating runs on two cores of a busy hos
 | A TCP connection on loopback | 52 to 56 | 50 to 57 | 66 to 70 |
 | `sendmsg` and `read` of one byte | 2.7 to 3.4 | 2.6 to 3.5 | 14.3 to 15.6 |
 | `finchway run -- true`, in ms | 18 to 34 | 17 to 23 | 20 to 26 |
+
+## The race under the supervisor
+
+A thread that toggled the address's family reached the host's socket within 20,000 calls of `connect`, since the kernel reads the arguments again after the check.
+
+**Fix.** The supervisor executes each `connect` itself, with its own copy of the address, a duplicate of the descriptor, and for a path the file that it has checked. It does so for TCP too, since another thread could also replace the descriptor.
+A stream or packet socket takes an address in no other call, so none of the host is reachable any more: that covers D-Bus, nscd, browsers and ssh masters.
+
+- Each call gets a thread, since it may block. That takes the caller's user, groups and capabilities first, or a program that has left root would connect with root's rights.
+- A caller's signals do not interrupt the supervisor. So a blocked call looks for them every 20 ms, and then returns `ERESTARTSYS`, as the kernel does. It also keeps `SO_SNDTIMEO`.
+- By our reading of the kernel, a program could kill the supervisor and then install a listener of its own, which would get its calls. The filter now refuses that flag. We did not try it.
+
+**Sends remain**, so a hostile thread can still deliver a datagram to a datagram socket of the host outside `/run` (`datagram_whose_address_changes_after_its_check_reaches_no_host_socket`, expected to fail). These options were weighed, and none was built:
+
+| Option | Why not |
+|---|---|
+| Execute every send | Before Linux 5.19, a signal restarts a call that the supervisor has already executed, which would repeat a stream's bytes. And `SCM_CREDENTIALS` would name the supervisor, where Chromium and bubblewrap learn a child's process ID from it |
+| Execute only the sends of datagram sockets | Another thread replaces a checked stream socket by a datagram socket, with `dup2` |
+| Also supervise `close` and `dup2` | A signal would then make `close` fail before it has closed |
+| Refuse to create Unix datagram sockets | It closes the gap, but breaks the run's own and the allowed ones, which the manual promises |
+
+**Cost**, in microseconds, in three alternating runs on two cores of an overloaded host:
+
+| | Before | After |
+|---|---|---|
+| A connection to the run's own Unix socket | 170 to 183 | 393 to 412 |
+| A TCP connection on loopback | 68 to 70 | 236 to 255 |
+
+`SO_PEERCRED` has the supervisor's process ID. A program's own Landlock rules do not apply to its `connect`. Before Linux 5.19, a restarted `connect` can give `EISCONN`; no such kernel was tested.
+
+**Tests.** The arm `race` of `no_system_call_reaches_a_host_socket_unless_it_is_allowed`, which fails without the fix. `blocked_connect_ends_as_without_a_guard` and `program_that_has_left_root_connects_with_its_own_rights` compare both mechanisms.

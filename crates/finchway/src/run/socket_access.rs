@@ -3,7 +3,9 @@
 //! A network namespace does not cover those sockets. Through them, nscd, systemd-resolved, a running
 //! browser or an ssh master would use the host's network on the program's behalf.
 
+mod blocking_connect;
 mod bound_files;
+mod caller;
 mod filter;
 mod supervisor;
 mod system_call;
@@ -21,7 +23,7 @@ use self::supervisor::SupervisorHandle;
 pub enum SocketGuard {
     /// Since Linux 7.1. It costs nothing and has no race, but the kernel then forbids all mounts.
     Landlock(RulesetCreated),
-    /// A process checks each call that may carry an address. See `journal/bugs/k45-host-sockets.md`.
+    /// A process executes each `connect`, and checks each send with an address. See `journal/bugs/k45-host-sockets.md`.
     Seccomp(SupervisorHandle),
 }
 

@@ -21,17 +21,24 @@ const GUARD_OPTIONS: [&[&str]; 2] = [&[], &["--allow-mounts"]];
 const REACHED: &str = "reached\nstatus=0\n";
 const DENIED: &str = "Permission denied\nstatus=0\n";
 
-/// Its directory has the program `probe`.
+/// Its directory has the programs `probe` and `connect_probe`.
 fn start_network_with_probe() -> Testnet {
     let testnet = Testnet::start_minimal();
-    let source = concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/tests/end_to_end/unix_socket_probe.c"
-    );
-    let mut command = create_command("cc");
-    command.args(["-no-pie", "-pthread", source, "-o", "probe"]);
-    command.current_dir(&testnet.directory).read_output();
+    for (source, program) in [
+        ("unix_socket_probe", "probe"),
+        ("connect_probe", "connect_probe"),
+    ] {
+        let source = format!("{}/tests/end_to_end/{source}.c", env!("CARGO_MANIFEST_DIR"));
+        let mut command = create_command("cc");
+        command.args(["-no-pie", "-pthread", &source, "-o", program]);
+        command.current_dir(&testnet.directory).read_output();
+    }
     testnet
+}
+
+fn has_landlock_rule() -> bool {
+    let ruleset = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
+    ruleset.handle_access(AccessFs::ResolveUnix).is_ok()
 }
 
 fn bind_host_socket(testnet: &Testnet, name: &str) {
@@ -55,10 +62,8 @@ fn no_system_call_reaches_a_host_socket_unless_it_is_allowed() {
         run_script(&format!("cd {directory}; ./probe {method} allowed || :")) == b"reached\n"
     });
     assert!(methods.len() >= 5, "{methods:?}");
-    let ruleset = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
-    let has_landlock = ruleset.handle_access(AccessFs::ResolveUnix).is_ok();
     for options in GUARD_OPTIONS {
-        let is_supervised = !has_landlock || !options.is_empty();
+        let is_supervised = !has_landlock_rule() || !options.is_empty();
         let mut shell = Shell::start(&testnet, &[options, &["--allow-socket=allowed"]].concat());
         shell.execute(":");
         for method in &methods {
@@ -67,8 +72,6 @@ fn no_system_call_reaches_a_host_socket_unless_it_is_allowed() {
                 |target| shell.execute(&format!("rm -f own; ./probe {method} {target}"));
             match (*method, is_supervised) {
                 ("io_uring", true) => assert_contains(&probe("new"), "not implemented"),
-                // `docs/threat-model.md` excludes a program that attacks the supervisor.
-                ("race", true) => {}
                 _ => {
                     let results = ["new", "allowed", "own bind"].map(probe);
                     assert_eq!(results, [DENIED, REACHED, REACHED], "{method} {options:?}");
@@ -76,6 +79,77 @@ fn no_system_call_reaches_a_host_socket_unless_it_is_allowed() {
             }
         }
     }
+}
+
+/// The supervisor and the racing thread need not run together in any one attempt.
+#[test]
+#[should_panic(expected = "a datagram has reached the host")]
+fn datagram_whose_address_changes_after_its_check_reaches_no_host_socket() {
+    let testnet = start_network_with_probe();
+    bind_host_socket(&testnet, "host");
+    let script = "for _ in {1..50}; do ./probe send_race host | grep reached && break; done; :";
+    let output = create_script_command(&testnet, &["--allow-mounts"], script).read_text();
+    assert_eq!(output, "", "a datagram has reached the host");
+}
+
+#[test]
+fn blocked_connect_ends_as_without_a_guard() {
+    let testnet = start_network_with_probe();
+    for options in GUARD_OPTIONS {
+        for (cause, expected) in [
+            ("signal", "Interrupted system call\n"),
+            ("timeout", "Resource temporarily unavailable\n"),
+            ("restart", "connected\n"),
+        ] {
+            let script = format!("cd /run; ~/connect_probe {cause}");
+            let output = create_script_command(&testnet, options, &script).read_text();
+            assert_eq!(output, expected, "{cause} {options:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "a signal has interrupted the call")]
+fn signal_interrupts_no_connect_that_does_not_block() {
+    let testnet = start_network_with_probe();
+    let script = "./connect_probe frequent_signals";
+    let output = create_script_command(&testnet, &["--allow-mounts"], script).read_text();
+    assert_eq!(output, "connected\n", "a signal has interrupted the call");
+}
+
+#[test]
+fn program_that_has_left_root_connects_with_its_own_rights() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root's program can change its user");
+    }
+    let testnet = start_network_with_probe();
+    let script =
+        "chmod a+rx . probe connect_probe; umask 0; mkdir /run/shared; mkdir -m 700 /run/private
+        as_user='setpriv --reuid=4242 --regid=4243 --clear-groups'
+        ./probe connect /run/private/own bind; $as_user ./probe connect /run/private/own
+        cd /run/shared; $as_user ~/connect_probe identity";
+    for options in GUARD_OPTIONS {
+        let run = create_script_command(&testnet, options, script);
+        let mut command = create_command("env");
+        command.args(run.get_args().skip(1 + AS_USER.len()));
+        command.env("HOME", testnet.directory.path());
+        let output = command.current_dir(&testnet.directory).read_text();
+        assert_eq!(output, "reached\nPermission denied\n4242:4243\n");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the rename has failed")]
+fn file_can_be_renamed_into_an_allowed_directory() {
+    assert!(
+        has_landlock_rule(),
+        "skipped: the rename has failed only under Landlock"
+    );
+    let testnet = Testnet::start_minimal();
+    fs::create_dir(testnet.directory.path().join("shared")).unwrap();
+    let script = "touch file; perl -e 'rename(\"file\", \"shared/file\") or print $!'";
+    let output = create_script_command(&testnet, &["--allow-socket=shared"], script).read_text();
+    assert_eq!(output, "", "the rename has failed");
 }
 
 #[test]

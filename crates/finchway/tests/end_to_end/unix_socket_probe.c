@@ -43,6 +43,14 @@ static long connect_while_address_changes(int descriptor) {
     return errno = EACCES, -1;
 }
 
+static long send_while_address_changes(int descriptor) {
+    pthread_t thread;
+    pthread_create(&thread, 0, toggle_family, 0);
+    for (int index = 0; index < 20000; index++)
+        if (sendto(descriptor, payload, 1, 0, (void *)&address, sizeof address) == 1) return 0;
+    return errno = EACCES, -1;
+}
+
 #ifdef __x86_64__
 static long call_32_bit(long number, long first, void *second, long third) {
     int result;
@@ -69,6 +77,7 @@ static long attempt_method(const char *method, int descriptor) {
     }
     if (!strcmp(method, "io_uring")) return connect_through_ring(descriptor);
     if (!strcmp(method, "race")) return connect_while_address_changes(descriptor);
+    if (!strcmp(method, "send_race")) return send_while_address_changes(descriptor);
 #ifdef __x86_64__
     static unsigned words[6], header_32_bit[8];
     header_32_bit[0] = (long)&address, header_32_bit[1] = sizeof address;

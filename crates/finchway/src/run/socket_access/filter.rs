@@ -5,6 +5,7 @@
 #![allow(unsafe_code)]
 
 use std::{
+    io,
     mem::{self, offset_of},
     os::fd::{AsRawFd, FromRawFd, OwnedFd},
 };
@@ -22,6 +23,13 @@ const X32_CALL_BIT: u32 = 0x4000_0000;
 
 /// From `linux/seccomp.h`.
 const SYNCHRONOUS_WAKE_UP_FLAG: u64 = 1;
+
+pub enum Verdict {
+    /// The kernel executes the call, and reads its arguments again.
+    Continue,
+    /// The call returns 0.
+    Executed,
+}
 
 pub struct CallListener(pub OwnedFd);
 
@@ -84,13 +92,29 @@ impl CallListener {
         }
     }
 
-    /// The kernel executes the call if `verdict` is `Ok`.
-    pub fn answer_request(&self, request: &seccomp_notif, verdict: Result<(), Errno>) {
+    /// Returns whether the caller still waits, so that its thread ID has not been reused.
+    pub fn is_pending(&self, request: &seccomp_notif) -> bool {
+        // SAFETY: The request reads this integer.
+        unsafe {
+            libc::ioctl(
+                self.0.as_raw_fd(),
+                libc::SECCOMP_IOCTL_NOTIF_ID_VALID,
+                &request.id,
+            ) == 0
+        }
+    }
+
+    pub fn answer_request(&self, request: &seccomp_notif, verdict: io::Result<Verdict>) {
+        let (error, flags) = match verdict {
+            Ok(Verdict::Continue) => (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
+            Ok(Verdict::Executed) => (0, 0),
+            Err(error) => (-error.raw_os_error().unwrap_or(libc::EACCES), 0),
+        };
         let response = libc::seccomp_notif_resp {
             id: request.id,
             val: 0,
-            error: verdict.map_or_else(|errno| -(errno as i32), |()| 0),
-            flags: verdict.map_or(0, |()| libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
+            error,
+            flags,
         };
         // SAFETY: The request reads this structure. It fails only if the caller has gone.
         unsafe {
@@ -115,6 +139,11 @@ fn create_program() -> Vec<sock_filter> {
             libc::SYS_io_uring_setup as u32,
             &denial,
         ));
+        body.extend(branch_on(
+            libc::BPF_JEQ,
+            abi.seccomp_number as u32,
+            &deny_listener(),
+        ));
         for &(call, number) in abi.calls {
             body.extend(branch_on(
                 libc::BPF_JEQ,
@@ -129,9 +158,24 @@ fn create_program() -> Vec<sock_filter> {
     program
 }
 
+/// The kernel refuses a second listener only while the supervisor runs. That listener would get the calls.
+fn deny_listener() -> Vec<sock_filter> {
+    let denial = [return_action(libc::SECCOMP_RET_ERRNO | libc::EBUSY as u32)];
+    let flag = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER as u32;
+    let branch = branch_on(libc::BPF_JSET, flag, &denial);
+    [
+        &[load_argument(1)],
+        &branch[..],
+        &[return_action(libc::SECCOMP_RET_ALLOW)],
+    ]
+    .concat()
+}
+
+fn load_argument(index: usize) -> sock_filter {
+    load_word(offset_of!(seccomp_data, args) + index * size_of::<u64>())
+}
+
 fn select_action(call: Call) -> Vec<sock_filter> {
-    let load_argument =
-        |index| load_word(offset_of!(seccomp_data, args) + index * size_of::<u64>());
     let notify = [return_action(libc::SECCOMP_RET_USER_NOTIF)];
     let allow = [return_action(libc::SECCOMP_RET_ALLOW)];
     match call {

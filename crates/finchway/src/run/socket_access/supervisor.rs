@@ -8,37 +8,39 @@ use std::{
     fs::File,
     io::{self, Read, Write},
     os::{
-        fd::{AsFd, AsRawFd, OwnedFd},
+        fd::{AsRawFd, OwnedFd, RawFd},
         unix::{
             ffi::OsStrExt,
             net::{UnixDatagram, UnixStream},
         },
     },
     path::Path,
+    thread,
 };
 
+use libc::seccomp_notif;
 use nix::{
     errno::Errno,
-    sched::{CloneFlags, setns},
+    sched::{CloneFlags, setns, unshare},
     sys::signal::SigSet,
     unistd::{ForkResult, fork},
 };
 use rustix::{
-    fs::{AtFlags, CWD, Mode, OFlags, Stat, StatxFlags, fstat, openat, readlinkat, stat, statx},
-    process::{
-        PidfdFlags, PidfdGetfdFlags, chroot, fchdir, getpid, pidfd_getfd, pidfd_open, setsid,
-    },
+    fs::{AtFlags, CWD, Stat, StatxFlags, fstat, readlinkat, stat, statx},
+    process::{PidfdFlags, PidfdGetfdFlags, fchdir, getpid, pidfd_getfd, pidfd_open, setsid},
 };
 
-use super::{bound_files::list_bound_files, filter::CallListener, system_call::read_socket_paths};
-use crate::run::{program::close_descriptors, replacements::REPLACEMENT_DIRECTORY};
-
-/// These mean the caller's directory of `/proc`. Each has the path within that directory.
-const SELF_PREFIXES: [(&str, &str); 3] = [
-    ("/proc/self", ""),
-    ("/proc/thread-self", ""),
-    ("/dev/fd", "fd"),
-];
+use super::{
+    blocking_connect::connect_socket,
+    bound_files::list_bound_files,
+    caller::{Caller, open_path},
+    filter::{CallListener, Verdict},
+    system_call::{Operation, parse_socket_path, read_operation},
+};
+use crate::{
+    process::raise_descriptor_limit,
+    run::{program::close_descriptors, replacements::REPLACEMENT_DIRECTORY},
+};
 
 /// Carries the numbers of two descriptors to the supervisor, and one byte back.
 pub struct SupervisorHandle(UnixStream);
@@ -83,6 +85,8 @@ fn run_supervisor(
 ) -> io::Result<()> {
     SigSet::all().thread_block()?;
     setsid()?;
+    // Each blocked `connect` holds three.
+    raise_descriptor_limit();
     // A reader of the program's output would otherwise wait for this process too.
     let mut kept_numbers = vec![channel.as_raw_fd(), parent.as_raw_fd()];
     kept_numbers.extend(allowed_files.iter().map(AsRawFd::as_raw_fd));
@@ -93,37 +97,97 @@ fn run_supervisor(
         let number = i32::from_ne_bytes(number);
         io::Result::Ok(pidfd_getfd(&parent, number, PidfdGetfdFlags::empty())?)
     };
-    let listener = CallListener(fetch_descriptor()?);
     let supervisor = Supervisor {
+        listener: CallListener(fetch_descriptor()?),
         network_namespace: fetch_descriptor()?,
         proc_directory: open_path(CWD, "/proc")?,
         // `allowed_files` stay open, so that no other file gets their inodes.
         allowed_statuses: (allowed_files.iter().map(fstat)).collect::<Result<_, _>>()?,
     };
     channel.write_all(&[0])?;
-    while let Some(request) = listener.receive_request() {
-        let verdict = read_socket_paths(&request).and_then(|paths| {
-            let mut paths = paths.iter().map(|path| Path::new(OsStr::from_bytes(path)));
-            (paths.try_for_each(|path| supervisor.check_path(request.pid, path)))
-                .map_err(|error| Errno::from_raw(error.raw_os_error().unwrap_or(libc::EACCES)))
-        });
-        listener.answer_request(&request, verdict);
-    }
+    thread::scope(|scope| {
+        while let Some(request) = supervisor.listener.receive_request() {
+            let supervisor = &supervisor;
+            let answer = move |verdict| supervisor.listener.answer_request(&request, verdict);
+            match read_operation(&request) {
+                // It may block, and it changes its thread's identity.
+                Ok(Operation::Connect {
+                    descriptor,
+                    address,
+                }) => {
+                    let connect = move || answer(supervisor.connect(&request, descriptor, address));
+                    if thread::Builder::new().spawn_scoped(scope, connect).is_err() {
+                        answer(Err(Errno::ENOMEM.into()));
+                    }
+                }
+                Ok(Operation::Send { addresses }) => {
+                    answer(supervisor.check_send(&request, &addresses))
+                }
+                Err(errno) => answer(Err(errno.into())),
+            }
+        }
+    });
     Ok(())
 }
 
 struct Supervisor {
+    listener: CallListener,
     network_namespace: OwnedFd,
     proc_directory: OwnedFd,
     allowed_statuses: Vec<Stat>,
 }
 
 impl Supervisor {
-    fn check_path(&self, thread_id: u32, path: &Path) -> io::Result<()> {
-        let caller = open_path(&self.proc_directory, thread_id.to_string())?;
-        let file = resolve_path(&caller, path)?;
-        let link = format!("self/fd/{}", file.as_raw_fd());
-        if self.is_allowed(&file, &link)? || self.is_bound_by_run(&caller, &file)? {
+    /// Executes the call for every family. Before the kernel did, another thread could replace both
+    /// the address and the descriptor.
+    fn connect(
+        &self,
+        request: &seccomp_notif,
+        descriptor: RawFd,
+        mut address: Vec<u8>,
+    ) -> io::Result<Verdict> {
+        let caller = Caller::open(&self.proc_directory, request.pid)?;
+        let status = caller.read_status()?;
+        let socket = caller.duplicate_descriptor(&status, descriptor)?;
+        if !self.listener.is_pending(request) {
+            return Err(Errno::ESRCH.into());
+        }
+        status.assume_identity()?;
+        let mut _file = None;
+        if let Some(path) = parse_socket_path(&address) {
+            unshare(CloneFlags::CLONE_FS)?;
+            let (directory, path) = caller.anchor_path(path)?;
+            let file = status.restrict_action(|| open_path(directory, path))?;
+            self.check_file(&caller, &file)?;
+            // The path could lead to another file by now.
+            fchdir(&self.proc_directory)?;
+            address.truncate(size_of::<libc::sa_family_t>());
+            address.extend(format_link(&file).bytes());
+            _file = Some(file);
+        }
+        let is_interrupted =
+            || Ok(!self.listener.is_pending(request) || caller.has_pending_signal()?);
+        status.restrict_action(|| connect_socket(&socket, &address, is_interrupted))?;
+        Ok(Verdict::Executed)
+    }
+
+    /// The kernel executes a send, which a signal could otherwise repeat. Only a datagram socket uses
+    /// its address. See `journal/bugs/k45-host-sockets.md`.
+    fn check_send(&self, request: &seccomp_notif, addresses: &[Vec<u8>]) -> io::Result<Verdict> {
+        for path in addresses
+            .iter()
+            .filter_map(|address| parse_socket_path(address))
+        {
+            let caller = Caller::open(&self.proc_directory, request.pid)?;
+            let (directory, path) = caller.anchor_path(path)?;
+            self.check_file(&caller, &open_path(directory, path)?)?;
+        }
+        Ok(Verdict::Continue)
+    }
+
+    fn check_file(&self, caller: &Caller, file: &OwnedFd) -> io::Result<()> {
+        let link = format_link(file);
+        if self.is_allowed(file, &link)? || self.is_bound_by_run(caller, file)? {
             return Ok(());
         }
         // Programs replace a socket that refuses connections, so only a stale one may do that. A
@@ -149,15 +213,14 @@ impl Supervisor {
     }
 
     /// Also considers the caller's network namespace, which the program may have created.
-    fn is_bound_by_run(&self, caller: &OwnedFd, file: &OwnedFd) -> io::Result<bool> {
+    fn is_bound_by_run(&self, caller: &Caller, file: &OwnedFd) -> io::Result<bool> {
         let status = statx(
             file,
             "",
             AtFlags::EMPTY_PATH,
             StatxFlags::INO | StatxFlags::MNT_ID,
         )?;
-        let open_file = |name| openat(caller, name, OFlags::RDONLY, Mode::empty());
-        for namespace in [&self.network_namespace, &open_file("ns/net")?] {
+        for namespace in [&self.network_namespace, &caller.open_file("ns/net")?.into()] {
             setns(namespace, CloneFlags::CLONE_NEWNET)?;
             let mut files = list_bound_files()?;
             files.retain(|file| file.inode == status.stx_ino as u32);
@@ -165,7 +228,7 @@ impl Supervisor {
                 continue;
             }
             let mut mounts = Vec::new();
-            File::from(open_file("mountinfo")?).read_to_end(&mut mounts)?;
+            caller.open_file("mountinfo")?.read_to_end(&mut mounts)?;
             let (mounts, prefix) = (
                 String::from_utf8_lossy(&mounts),
                 format!("{} ", status.stx_mnt_id),
@@ -184,25 +247,7 @@ impl Supervisor {
     }
 }
 
-/// Opens `path` as the thread would whose directory of `/proc` is `caller`.
-fn resolve_path(caller: &OwnedFd, path: &Path) -> io::Result<OwnedFd> {
-    fchdir(open_path(caller, "root")?)?;
-    chroot(".")?;
-    let own_path = SELF_PREFIXES.into_iter().find_map(|(prefix, directory)| {
-        Some(Path::new(directory).join(path.strip_prefix(prefix).ok()?))
-    });
-    // An absolute `path` replaces the prefix.
-    open_path(
-        caller,
-        own_path.unwrap_or_else(|| Path::new("cwd").join(path)),
-    )
-}
-
-fn open_path(directory: impl AsFd, path: impl AsRef<Path>) -> io::Result<OwnedFd> {
-    Ok(openat(
-        directory,
-        path.as_ref(),
-        OFlags::PATH,
-        Mode::empty(),
-    )?)
+/// Returns the path of `file` from `/proc`.
+fn format_link(file: &OwnedFd) -> String {
+    format!("self/fd/{}", file.as_raw_fd())
 }

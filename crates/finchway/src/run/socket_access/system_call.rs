@@ -1,6 +1,11 @@
 //! The system calls that take a socket's address, and where their arguments hold it.
 
-use std::io::IoSliceMut;
+use std::{
+    ffi::OsStr,
+    io::IoSliceMut,
+    os::{fd::RawFd, unix::ffi::OsStrExt},
+    path::Path,
+};
 
 use nix::{
     errno::Errno,
@@ -24,12 +29,14 @@ pub struct Abi {
     pub architecture: u32,
     word_bytes: usize,
     pub calls: &'static [(Call, i64)],
+    pub seccomp_number: i64,
 }
 
 const fn create_native_abi(architecture: u32) -> Abi {
     Abi {
         architecture,
         word_bytes: size_of::<usize>(),
+        seccomp_number: libc::SYS_seccomp,
         calls: &[
             (Call::Connect, libc::SYS_connect),
             (Call::SendTo, libc::SYS_sendto),
@@ -45,6 +52,7 @@ pub const ABIS: &[Abi] = cfg_select! {
         create_native_abi(0xc000_003e),
         Abi {
             architecture: 0x4000_0003,
+            seccomp_number: 354,
             word_bytes: 4,
             calls: &[
                 (Call::Connect, 362),
@@ -59,6 +67,7 @@ pub const ABIS: &[Abi] = cfg_select! {
         create_native_abi(0xc000_00b7),
         Abi {
             architecture: 0x4000_0028,
+            seccomp_number: 383,
             word_bytes: 4,
             calls: &[
                 (Call::Connect, 283),
@@ -83,8 +92,20 @@ pub const MULTIPLEXED_CALLS: [(Call, u32, usize); 4] = [
 /// The size of `struct mmsghdr` in both word sizes.
 const MESSAGE_HEADER_WORDS: usize = 8;
 
-/// Returns the paths of the Unix sockets that the blocked call in `request` addresses.
-pub fn read_socket_paths(request: &libc::seccomp_notif) -> Result<Vec<Vec<u8>>, Errno> {
+/// A blocked call, with copies of its `sockaddr` arguments.
+pub enum Operation {
+    Connect { descriptor: RawFd, address: Vec<u8> },
+    Send { addresses: Vec<Vec<u8>> },
+}
+
+/// Returns `None` for other families, and for an abstract name, which is local to its namespace.
+pub fn parse_socket_path(address: &[u8]) -> Option<&Path> {
+    let name = address.strip_prefix(&(libc::AF_UNIX as libc::sa_family_t).to_ne_bytes())?;
+    let path = name.split(|&byte| byte == 0).next()?;
+    (!path.is_empty()).then(|| Path::new(OsStr::from_bytes(path)))
+}
+
+pub fn read_operation(request: &libc::seccomp_notif) -> Result<Operation, Errno> {
     let data = &request.data;
     let abi = (ABIS.iter().find(|abi| abi.architecture == data.arch)).ok_or(Errno::ENOSYS)?;
     let mut calls = abi.calls.iter();
@@ -95,10 +116,7 @@ pub fn read_socket_paths(request: &libc::seccomp_notif) -> Result<Vec<Vec<u8>>, 
         word_bytes: abi.word_bytes,
     };
     let arguments = (data.args).map(|value| memory.decode_word(&value.to_le_bytes()));
-    let addresses = memory.list_addresses(*call, &arguments)?.into_iter();
-    addresses
-        .filter_map(|(pointer, length)| memory.read_path(pointer, length).transpose())
-        .collect()
+    memory.read_operation(*call, &arguments)
 }
 
 struct CallerMemory {
@@ -107,18 +125,18 @@ struct CallerMemory {
 }
 
 impl CallerMemory {
-    /// Returns the pointer and the length of each address.
-    fn list_addresses(&self, call: Call, arguments: &[usize]) -> Result<Vec<(usize, u32)>, Errno> {
+    fn read_operation(&self, call: Call, arguments: &[usize]) -> Result<Operation, Errno> {
         let read_headers = |word_count| {
             let words = self.read_words(arguments[1], word_count)?;
             let headers = words.chunks(MESSAGE_HEADER_WORDS);
-            Ok(Vec::from_iter(
-                headers.map(|words| (words[0], words[1] as u32)),
-            ))
+            self.read_send(headers.map(|words| (words[0], words[1])))
         };
         match call {
-            Call::Connect => Ok(vec![(arguments[1], arguments[2] as u32)]),
-            Call::SendTo => Ok(vec![(arguments[4], arguments[5] as u32)]),
+            Call::Connect => Ok(Operation::Connect {
+                descriptor: arguments[0] as RawFd,
+                address: self.read_address(arguments[1], arguments[2])?,
+            }),
+            Call::SendTo => self.read_send([(arguments[4], arguments[5])].into_iter()),
             Call::SendMessage => read_headers(2),
             Call::SendMessages => {
                 let message_count = (arguments[2] as u32).min(libc::UIO_MAXIOV as u32);
@@ -128,21 +146,23 @@ impl CallerMemory {
                 let mut calls = MULTIPLEXED_CALLS.into_iter();
                 let entry = calls.find(|(_, number, _)| *number as usize == arguments[0]);
                 let (call, _, argument_count) = entry.ok_or(Errno::ENOSYS)?;
-                self.list_addresses(call, &self.read_words(arguments[1], argument_count)?)
+                self.read_operation(call, &self.read_words(arguments[1], argument_count)?)
             }
         }
     }
 
-    /// Returns `None` for other families, and for an abstract name, which is local to its namespace.
-    fn read_path(&self, pointer: usize, length: u32) -> Result<Option<Vec<u8>>, Errno> {
-        if pointer == 0 {
-            return Ok(None);
-        }
-        let length = size_of::<libc::sockaddr_un>().min(length as usize);
-        let address = self.read_bytes(pointer, length)?;
-        let name = address.strip_prefix(&(libc::AF_UNIX as libc::sa_family_t).to_ne_bytes());
-        let path = name.and_then(|name| name.split(|&byte| byte == 0).next());
-        Ok(path.filter(|path| !path.is_empty()).map(Vec::from))
+    /// `names` has the pointer and the length of each message's address.
+    fn read_send(&self, names: impl Iterator<Item = (usize, usize)>) -> Result<Operation, Errno> {
+        let addresses = (names.filter(|(pointer, _)| *pointer != 0))
+            .map(|(pointer, length)| self.read_address(pointer, length));
+        Ok(Operation::Send {
+            addresses: addresses.collect::<Result<_, _>>()?,
+        })
+    }
+
+    fn read_address(&self, pointer: usize, length: usize) -> Result<Vec<u8>, Errno> {
+        let length = size_of::<libc::sockaddr_storage>().min(length as u32 as usize);
+        self.read_bytes(pointer, length)
     }
 
     fn read_words(&self, pointer: usize, word_count: usize) -> Result<Vec<usize>, Errno> {
