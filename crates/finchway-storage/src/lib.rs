@@ -82,6 +82,14 @@ impl DataDirectory {
         }
     }
 
+    /// Fails if [`Self::open`] would for any other cause than another daemon's lock.
+    pub fn check_access(path: &Path) -> Result<(), StorageError> {
+        match Self::open(path) {
+            Ok(_) | Err(StorageError::Locked { .. }) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Returns a handle that does not keep the directory locked, for tasks that may outlive their
     /// owner. Its writes are discarded once the result of [`Self::open`] has been dropped.
     pub fn create_weak_handle(&self) -> Arc<Self> {

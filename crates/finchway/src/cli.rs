@@ -20,8 +20,8 @@ use crate::{
     config::{DEFAULT_SOCKS_LISTEN, format_effective_config, write_user_config},
     connect::{ConnectArguments, run_connect},
     daemon::{
-        CheckHandoverArguments, Client, UpgradeArguments, check_handover, request_upgrade,
-        run_daemon,
+        CheckHandoverArguments, Client, UpgradeArguments, check_handover, check_restart,
+        request_upgrade, run_daemon,
     },
     network::{format_network_file, sign_network_file},
     run::{RunArguments, run_program},
@@ -87,6 +87,9 @@ pub enum Command {
         kind: NodeKind,
         /// The configuration file
         file: PathBuf,
+        /// Also check the data files and ports of a running client or authority, for the package
+        #[arg(long, hide = true)]
+        restart: bool,
     },
     /// Carry one stream on standard input and output, for ssh's ProxyCommand
     ///
@@ -228,8 +231,15 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
             let identity = load_or_create_identity_key(&data_directory)?.get_identity();
             print_result(&identity.to_string())?;
         }
-        Command::CheckConfig { kind, file } => {
-            print_result(&format_effective_config(kind, &file)?)?
+        Command::CheckConfig {
+            kind,
+            file,
+            restart,
+        } => {
+            print_result(&format_effective_config(kind, &file)?)?;
+            if restart {
+                check_restart(kind, &file)?;
+            }
         }
         Command::Connect(arguments) => run_connect(&arguments)?,
         Command::Run(arguments) => return run_program(arguments),

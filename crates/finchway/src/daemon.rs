@@ -5,6 +5,7 @@ mod client;
 mod client_group;
 mod control_socket;
 mod kinds;
+mod restart_check;
 mod services;
 mod signals;
 mod upgrade;
@@ -39,6 +40,7 @@ use tracing::{error, info, warn};
 pub use self::client::Client;
 #[cfg(feature = "testnet")]
 pub use self::client_group::run_client_group;
+pub use self::restart_check::check_restart;
 pub use self::services::NOT_A_CLIENT;
 use self::services::{HiddenServices, encode_event};
 pub use self::upgrade::{

@@ -1,14 +1,20 @@
 //! The package's `postinst` stops no daemon that the new program cannot replace.
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt, thread};
+
+use rustix::{
+    process::{Signal, Uid, geteuid},
+    thread::set_thread_res_uid,
+};
 
 use crate::support::*;
 
-/// Logs each call. `finchway` fails if `$REJECTION` is set, and only the endpoint's unit is inactive.
+/// Logs each call. `finchway` fails without `--restart` or if `$REJECTION` is set, and only the endpoint's unit is inactive.
 const MOCK: &str = r#"#!/bin/sh
 case "${0##*/} $*" in
     runuser*) shift 3; exec "$@" ;;
     *is-active*endpoint*) exit 3 ;;
+    finchway*check-config*.toml) exit 2 ;;
     finchway*) [ -z "$REJECTION" ] || { echo "$REJECTION $1 $2" >&2; exit 2; } ;;
 esac
 echo "${0##*/} $*" >>"${0%/*}/calls"
@@ -74,4 +80,60 @@ fn package_replaces_only_the_daemons_that_the_new_program_accepts() {
             assert_eq!(run_postinst(version, ""), (expected_calls, String::new()));
         }
     });
+}
+
+#[test]
+fn restart_check_rejects_data_files_and_ports_that_would_fail_the_start() {
+    let testnet = Testnet::start_minimal();
+    let (client, authority) = (
+        &testnet.manifest.clients[0],
+        &testnet.manifest.authorities[0],
+    );
+    for (kind, node, file_name, key) in [
+        ("client", client, "guards.json", "socks_listen"),
+        ("directory", authority, "network.json", "listen"),
+    ] {
+        let create_check = || {
+            let mut command = create_command(FINCHWAY);
+            command
+                .args(["check-config", "--restart", kind])
+                .arg(&node.config);
+            command
+        };
+        create_check().read_output();
+
+        let config = fs::read_to_string(&node.config).unwrap();
+        let table: toml::Table = config.parse().unwrap();
+        // Only root can create another user's listener.
+        let foreign_listener = geteuid().is_root().then(|| {
+            let bind = || {
+                set_thread_res_uid(None, Uid::from_raw(4242), None).unwrap();
+                TcpListener::bind("127.0.0.1:0").unwrap()
+            };
+            thread::spawn(bind).join().unwrap()
+        });
+        let addresses = foreign_listener
+            .iter()
+            .map(|listener| listener.local_addr().unwrap());
+        for address in addresses.chain(["192.0.2.1:9999".parse().unwrap()]) {
+            for key in [key, "metrics_listen"] {
+                let mut table = table.clone();
+                table.insert(key.into(), address.to_string().into());
+                fs::write(&node.config, table.to_string()).unwrap();
+                assert_contains(&create_check().read_error(1), &format!("{address} ({key})"));
+            }
+        }
+        fs::write(&node.config, config).unwrap();
+        create_check().read_output();
+
+        // The daemon must not replace the damaged file.
+        send_signal(node.pid, Signal::STOP);
+        let data_directory = node
+            .config
+            .with_file_name(table["data_directory"].as_str().unwrap());
+        fs::write(data_directory.join(file_name), "{").unwrap();
+        assert_contains(&create_check().read_error(1), file_name);
+        send_signal(node.pid, Signal::CONT);
+    }
+    assert_echoes(&testnet.open_stream(start_echo_server()), b"message");
 }
