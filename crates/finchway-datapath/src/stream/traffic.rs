@@ -275,7 +275,8 @@ mod tests {
     fn a_stream_declares_its_own_age_on_its_next_circuit() {
         let mut now = Instant::now();
         let mut traffic = StreamTraffic::new(now);
-        for expected_demand in [Demand::Backlogged { age_seconds: 14 }, Demand::MAX] {
+        let [young, old] = [14, 29].map(|age_seconds| Demand::Backlogged { age_seconds });
+        for expected_demand in [young, old, Demand::MAX] {
             for _ in 0..150 {
                 now += INTERVAL;
                 traffic.record_sent(2000, 2000, Demand::MAX, now);

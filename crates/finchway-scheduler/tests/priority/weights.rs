@@ -170,6 +170,17 @@ fn busy_browsers_leave_downloads_two_fifths_of_an_equal_share() {
 }
 
 #[test]
+fn a_page_that_needs_over_eleven_seconds_keeps_its_weight() {
+    let mut uplink = start_downloads(52, 30 * SECOND);
+    let mut others = Browser::create_busy(101..109, 1_000_000);
+    run_browsers(&mut uplink, &mut others, 15 * SECOND);
+    // Nine browsers share 57% of the uplink, so 2 MB take about 15 s.
+    let browser = Browser::new(100, 2_000_000, 60 * SECOND);
+    let time = measure_longest_fetch(&mut uplink, browser, &mut others, 40 * SECOND);
+    assert!(time <= 17 * SECOND, "{time:?}");
+}
+
+#[test]
 fn downloads_that_start_three_seconds_apart_are_equal_after_ten() {
     let mut uplink = start_downloads(10, 3 * SECOND);
     (10..20).for_each(|index| uplink.enqueue_cells(index, ENDLESS_CELL_COUNT));
@@ -182,7 +193,7 @@ fn downloads_that_start_three_seconds_apart_are_equal_after_ten() {
 
 #[test]
 fn a_moved_download_gains_no_weight() {
-    let mut uplink = start_downloads(20, 25 * SECOND);
+    let mut uplink = start_downloads(20, 35 * SECOND);
     let demand = uplink.scheduler.get_demand(uplink.flows[&0].id, uplink.now);
     assert_eq!(demand, Demand::MAX);
     uplink.remove_flow(0);
