@@ -334,9 +334,9 @@ fn one_late_sample_starts_probes_and_a_second_is_reported() {
 
     let now = Instant::now();
     let mut detector = SlowdownDetector::new(now);
-    let actions = [80, 115, 130, 85, 140, 80]
+    let actions = [80, 185, 200, 85, 210, 80]
         .map(|sample_ms| detector.record_sample(Duration::from_millis(sample_ms), now));
-    let report = Report(Duration::from_millis(110));
+    let report = Report(Duration::from_millis(180));
     assert_eq!(
         actions,
         [None, None, Some(Probe), Some(Probe), Some(report), None]
@@ -344,23 +344,33 @@ fn one_late_sample_starts_probes_and_a_second_is_reported() {
 }
 
 #[test]
+fn delay_that_a_saturated_relay_may_add_starts_no_probe() {
+    let now = Instant::now();
+    let mut detector = SlowdownDetector::new(now);
+    for sample_ms in [80].into_iter().chain([80 + 2 * 50; 20]) {
+        let action = detector.record_sample(Duration::from_millis(sample_ms), now);
+        assert_eq!(action, None);
+    }
+}
+
+#[test]
 fn slow_circuit_is_probed_until_eight_samples_in_a_row_are_timely() {
     let start = Instant::now();
     let mut detector = SlowdownDetector::new(start);
-    for sample_ms in [80, 200, 200] {
+    for sample_ms in [80, 270, 270] {
         detector.record_sample(Duration::from_millis(sample_ms), start);
     }
-    detector.mark_slow(Duration::from_millis(120), Duration::from_millis(200));
+    detector.mark_slow(Duration::from_millis(120), Duration::from_millis(270));
     let check_times_ms = [0, 7, 0, 8].map(|timely_count| {
         let now = detector.poll_timeout().unwrap();
         assert!(detector.handle_timeout(now));
         for index in 0..timely_count {
-            let action = detector.record_sample(Duration::from_millis(130), now);
+            let action = detector.record_sample(Duration::from_millis(200), now);
             assert_eq!(action, (index < 7).then_some(SlowdownAction::Probe));
         }
         if timely_count < 8 {
             assert_eq!(
-                detector.record_sample(Duration::from_millis(200), now),
+                detector.record_sample(Duration::from_millis(270), now),
                 None
             );
         }
