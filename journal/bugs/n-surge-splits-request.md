@@ -8,18 +8,57 @@
 A withdrawn window reaches the server only in a segment that follows new data, so the request's first byte leaves alone. The server had answered with a SYN cookie and dropped the handshake's ACK, so it had no connection.
 Only a segment at the first byte carries a valid cookie, and the server reset the second one.
 
-## Attempts
+The split had two more victims. A server that reads a request with one `recv` got a single byte in 3 of 301 downloads. And the withdrawn window cut the reply of a server that closed with unread input.
 
-The bug is open.
+## Attempts
 
 | Attempt | Result |
 |---|---|
 | Nagle's algorithm holds the rest until the first byte's ACK | 114 of 400 were still reset, probably because a tail loss probe sends unsent data whatever that algorithm says |
-| A timer holds it (`0da4300c`) | None of 400 was reset. But an independent test's server, which reads a request with one `recv`, then got a single byte in 289 of 301 downloads, against 3 before. Such servers are more common than overflowing ones, so we removed it |
+| A timer holds it (`0da4300c`) | None of 400 was reset. But the server that reads once then got a single byte in 289 of 301 downloads, so we removed it |
+| A socket filter ignores the cookie server's reset until the first segment has been repeated | Not built. Linux 7.3 refuses `SO_ATTACH_FILTER` on a TCP socket without `CAP_NET_ADMIN`, so the helper's protocol would change. A stateful firewall would still see the reset, and the other two victims would remain |
+| The whole request, and then a bare ACK with the smaller window | On paper: a cookie server resets that ACK too, and a prompt server answers before it |
+| A small window in the handshake, which the request widens | [Tried earlier](../window-leases.md): it cuts greetings |
+| **No withdrawal before a connection's first request** | Chosen |
 
 Every segment behind the first draws the reset, and only such a segment can lower the window. The exit cannot see whether the server has used a cookie.
-What remains is to withdraw no window before a connection's first request. Surges of new connections would then wait as without the privilege: 4 s instead of 0.5 in `surge`, against P4.
 
-## Test
+## Fix
 
-`a_surge_sends_a_connections_first_request_in_one_segment`, which is expected to fail. A test with a real server that dropped short segments timed out once on a busy host, for a reason that we did not find, and is removed.
+A first request waits until the downlink has room for its answer, as without the privilege. In a surge of later requests, only those leave by the deadline. The rule that made first requests wait for the rest of their burst is deleted.
+
+| Real time, one run each | Before | After |
+|---|--:|--:|
+| Reset by a server with a backlog of 16 (205 cookies sent in the run after) | 117 of 400 | 0 of 400 |
+| First reads of one byte | 3 of 301 | 0 of 301 |
+
+## Cost
+
+**P4, for hundreds of simultaneous first requests.** Each answer takes 36 kB of the downlink before the next request may leave. Virtual time on Linux 6.12, one seed:
+
+| Longest gap | Before | After |
+|---|--:|--:|
+| `surge` | 0.67 s | 3.7 s |
+| `wake-all:symmetric-10` | About 1 s | Longer than the run measured; its answers need 9 s of the line |
+| `used-wake` | 0.78 s | 0.78 s |
+
+A TLS server's first answer is below a first flight, so such connections were rarely a surge before either.
+
+**`cold-wake` has no such limit**, since its downlink is fast. But the guessed rate rose by a factor of e only every 0.4 s, and the last answer began after 1.47 s.
+
+| Option | `cold-wake`, longest gap |
+|---|--:|
+| Held requests lease 1.25 or 1.5 times the guess | About 1.0 s, and a slow line would be overshot by as much |
+| **A first flight that has met no queue returns its lease, while the line is unmeasured** | 0.81 to 0.87 s (6.1 and newest, servers 0 and 10 ms away) |
+
+Limiting an answer to one flight would halve the waits. By the kernel's source, that needs the buffer to shrink between the first two segments, and losing that race drops a segment of the reply.
+
+## What remains
+
+A later request on an idle connection is still split in a surge, and its server can still lose a reply by closing with unread input. Without that, `used-wake` has gaps of 8 s, and plain TCP loses 29 of 30 such replies too.
+
+## Tests
+
+`a_surge_sends_a_connections_first_request_in_one_segment`, `first_requests_among_downloads_each_admit_a_first_flight`, and `surge_of_first_requests_keeps_every_window_with_the_privilege` on a real exit.
+`first_requests_wait_for_room_while_later_ones_surge` covers the mix, and `first_requests_exceed_a_guessed_rate_only_while_their_answers_meet_no_queue` the returned leases.
+`later_requests_among_downloads_each_admit_a_first_flight` is expected to fail.

@@ -98,10 +98,6 @@ impl AnswerHistory {
             && (self.download_released_at).is_some_and(|released_at| released_at + max_age >= time)
     }
 
-    pub fn has_awaited_answers(&self) -> bool {
-        self.awaited_count > 0
-    }
-
     /// Returns the fraction of its window that the next answer is likely to use, while `held_count` other
     /// requests wait. A burst of requests is not judged by earlier ones: that answer, and those that are
     /// awaited beyond the usual number, then count as `unknown_fraction`.

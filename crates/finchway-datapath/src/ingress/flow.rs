@@ -84,6 +84,8 @@ pub(super) struct ServerFlow {
     pub turn_at: Option<Instant>,
     /// The window that the next write advertises in place of a withdrawn one.
     pub narrowed_bytes: Option<usize>,
+    /// The held request is not the connection's first, so its window may be withdrawn.
+    pub allows_withdrawal: bool,
     /// The bytes that have arrived since the latest request.
     pub answer_bytes: usize,
     /// The answer is below one segment. That leaves a narrowed window full, but needs no turn.
@@ -133,6 +135,7 @@ impl ServerFlow {
             grant_bytes: None,
             turn_at: None,
             narrowed_bytes: None,
+            allows_withdrawal: false,
             answer_bytes: 0,
             has_short_answer: false,
             has_handshake_window: true,

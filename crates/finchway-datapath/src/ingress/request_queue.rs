@@ -34,9 +34,6 @@ const MAX_ORDINARY_FRACTION: f64 = 0.5;
 /// The first flights of this many requests fit the default window of one.
 const MAX_SIMULTANEOUS_COUNT: usize = 4;
 
-/// On a nearly full exit, first requests wait at most this long for the rest of their burst.
-const MAX_BURST_WAIT: Duration = Duration::from_millis(80);
-
 /// A download whose request left this long before the oldest held one belongs to the same burst.
 const MAX_BURST_GAP: Duration = Duration::from_millis(100);
 
@@ -46,8 +43,7 @@ pub(super) struct HeldRequest {
     pub worker: usize,
     pub key: StreamKey,
     pub held_at: Instant,
-    /// The server has sent nothing since the previous request, if there was one.
-    pub is_first: bool,
+    /// Otherwise the request leaves only once the downlink has room for its answer.
     pub can_withdraw_window: bool,
 }
 
@@ -56,6 +52,8 @@ pub(super) struct HeldRequest {
 pub(super) struct RequestQueue {
     /// Oldest first.
     requests: VecDeque<HeldRequest>,
+    /// The number of `requests` with `can_withdraw_window`.
+    withdrawable_count: usize,
     /// The streams that could make a request.
     pub stream_count: usize,
     pub answers: AnswerHistory,
@@ -69,6 +67,7 @@ impl RequestQueue {
     pub fn new(now: Instant) -> Self {
         Self {
             requests: VecDeque::new(),
+            withdrawable_count: 0,
             stream_count: 0,
             answers: AnswerHistory::new(now),
             recent_requests: RateMeter::new(HISTORY_TIME_CONSTANT, now),
@@ -86,50 +85,60 @@ impl RequestQueue {
 
     pub fn push_request(&mut self, request: HeldRequest) {
         self.recent_requests.record_amount(1.0, request.held_at);
+        self.withdrawable_count += usize::from(request.can_withdraw_window);
         self.requests.push_back(request);
     }
 
-    /// Returns when the next request is due, given that a downlink of `rate` has room from `ready_at` on.
-    pub fn get_next_timeout(&self, ready_at: Instant, rate: f64, now: Instant) -> Option<Instant> {
-        let (oldest, newest) = (self.requests.front()?, self.requests.back()?);
-        if !newest.can_withdraw_window {
+    /// Returns when the next request of `worker` is due, given that a downlink of `rate` has room from `ready_at` on.
+    pub fn get_next_timeout(
+        &self,
+        worker: usize,
+        ready_at: Instant,
+        rate: f64,
+        now: Instant,
+    ) -> Option<Instant> {
+        let oldest = self.requests.front()?;
+        if self.withdrawable_count == 0
+            || !self.has_downloads(now)
+            || self.compute_window_share(rate, now) >= FIRST_FLIGHT_BYTES
+            || !(self.requests.iter())
+                .any(|request| request.worker == worker && request.can_withdraw_window)
+        {
             return Some(ready_at);
         }
-        let has_downloads = self.has_downloads(now);
-        if has_downloads && self.compute_window_share(rate, now) < FIRST_FLIGHT_BYTES {
-            // A surge must end in time even if it has lowered the estimate of the rate.
-            let deadline = self.get_surge_start(now).unwrap_or(oldest.held_at) + MAX_DELAY;
-            let started_at = self.latest_release.0.max(oldest.held_at);
-            let interval = (deadline - started_at) / (self.requests.len() + 1) as u32;
-            return Some(ready_at.min(started_at + interval));
-        }
-        if newest.is_first
-            && (has_downloads || self.answers.has_awaited_answers())
-            && self.compute_spare_duration(rate) < MAX_DELAY / 2
-        {
-            // The burst may yet become a surge, which could not spare the time of a first flight.
-            let gap = Duration::from_secs_f64(FIRST_FLIGHT_BYTES as f64 / rate);
-            return Some(ready_at.max((newest.held_at + gap).min(oldest.held_at + MAX_BURST_WAIT)));
-        }
-        Some(ready_at)
+        // A surge must end in time even if it has lowered the estimate of the rate.
+        let deadline = self.get_surge_start(now).unwrap_or(oldest.held_at) + MAX_DELAY;
+        let started_at = self.latest_release.0.max(oldest.held_at);
+        let interval = (deadline - started_at) / (self.withdrawable_count + 1) as u32;
+        Some(ready_at.min(started_at + interval))
     }
 
-    /// Returns the stream of the request of `worker` that is due.
+    /// Returns the stream of the request of `worker` that is due. Without `has_room` for its answer, that is
+    /// one whose window can be withdrawn.
     ///
     /// The newest goes first, so that a burst of requests does not delay later ones. Overdue ones get
     /// every second release.
-    pub fn pop_request(&mut self, worker: usize, now: Instant) -> Option<StreamKey> {
-        let is_own = |request: &HeldRequest| request.worker == worker;
-        let oldest_index = self.requests.iter().position(is_own)?;
+    pub fn pop_request(
+        &mut self,
+        worker: usize,
+        has_room: bool,
+        now: Instant,
+    ) -> Option<StreamKey> {
+        let is_due = |request: &HeldRequest| {
+            request.worker == worker && (has_room || request.can_withdraw_window)
+        };
+        let oldest_index = self.requests.iter().position(is_due)?;
         let takes_oldest =
             now - self.requests[oldest_index].held_at >= MAX_DELAY && !self.latest_release.1;
         self.latest_release = (now, takes_oldest);
         let index = if takes_oldest {
             oldest_index
         } else {
-            self.requests.iter().rposition(is_own)?
+            self.requests.iter().rposition(is_due)?
         };
-        Some(self.requests.remove(index)?.key)
+        let request = self.requests.remove(index)?;
+        self.withdrawable_count -= usize::from(request.can_withdraw_window);
+        Some(request.key)
     }
 
     /// Returns the window that a popped request and each held one can have, if their answers are to pass
@@ -167,7 +176,7 @@ impl RequestQueue {
 
     /// Takes the loss of the privilege. The held requests then keep their windows, and so need room for them.
     pub fn cancel_withdrawals(&mut self) {
-        if (self.requests.back()).is_some_and(|request| request.can_withdraw_window) {
+        if std::mem::take(&mut self.withdrawable_count) > 0 {
             (self.requests.iter_mut()).for_each(|request| request.can_withdraw_window = false);
         }
     }
@@ -210,7 +219,6 @@ mod tests {
                 worker,
                 key,
                 held_at: now,
-                is_first: true,
                 can_withdraw_window: false,
             });
             key
@@ -218,7 +226,7 @@ mod tests {
         assert!(queue.has_backlog(1e6, now));
         // One iteration of a worker at 1 Gbit/s reads this many.
         assert!(!queue.has_backlog(125e6, now));
-        let popped_keys = [(); 3].map(|()| queue.pop_request(1, now));
+        let popped_keys = [(); 3].map(|()| queue.pop_request(1, true, now));
         assert_eq!(popped_keys, [Some(keys[4]), Some(keys[1]), None]);
     }
 }

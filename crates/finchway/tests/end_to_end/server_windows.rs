@@ -5,6 +5,7 @@ use std::{
     net::{SocketAddr, TcpListener, TcpStream},
     sync::mpsc,
     thread,
+    time::Duration,
 };
 
 use finchway_transport::{
@@ -22,6 +23,12 @@ const SERVER_ADDRESS: &str = "192.0.2.1";
 const SEGMENT_BYTES: usize = 1448;
 const FIRST_FLIGHT_BYTES: usize = 10 * SEGMENT_BYTES;
 const REQUEST: &[u8] = b"request";
+
+/// The server echoes this if it precedes [`REQUEST`].
+const GREETING: [u8; 1] = *b"g";
+
+/// After 2 s without traffic, an exit holds a stream's next request as it does the first.
+const IDLE_DURATION: Duration = Duration::from_millis(2100);
 
 /// An exit that takes its downlink for 8 Mbit/s, and a server behind it.
 struct Fixture {
@@ -41,6 +48,11 @@ impl Fixture {
             let read_window = |stream: &TcpStream| read_tcp_info(stream).unwrap().peer_window_bytes;
             let handshake_window = read_window(&stream);
             stream.set_nodelay(true).unwrap();
+            let mut first_byte = [0];
+            if stream.peek(&mut first_byte).is_ok() && first_byte == GREETING {
+                stream.read_exact(&mut first_byte).unwrap();
+                stream.write_all(&GREETING).unwrap();
+            }
             if stream.read_exact(&mut [0; REQUEST.len()]).is_ok() {
                 sender
                     .send([handshake_window, read_window(&stream)])
@@ -76,10 +88,23 @@ impl Fixture {
     }
 
     /// Opens `stream_count` streams, sends `request` on all at once, and returns the replies' lengths.
-    fn fetch_replies(&self, stream_count: usize, request: &[u8]) -> Vec<usize> {
+    /// Unless `is_first_request`, an exchange and a pause precede it.
+    fn fetch_replies(
+        &self,
+        stream_count: usize,
+        request: &[u8],
+        is_first_request: bool,
+    ) -> Vec<usize> {
         let streams = Vec::from_iter(
             (0..stream_count).map(|_| self.testnet.open_stream(self.server_address)),
         );
+        if !is_first_request {
+            for mut stream in &streams {
+                stream.write_all(&GREETING).unwrap();
+                stream.read_exact(&mut [0]).unwrap();
+            }
+            thread::sleep(IDLE_DURATION);
+        }
         for mut stream in &streams {
             stream.write_all(request).unwrap();
         }
@@ -97,7 +122,7 @@ impl Fixture {
 /// A distant server that closes with unread input sends only what its window admits at that instant.
 fn check_first_flights(has_privilege: bool) {
     let fixture = Fixture::start(has_privilege, 12_000);
-    let reply_lengths = fixture.fetch_replies(30, &[REQUEST, b"unread"].concat());
+    let reply_lengths = fixture.fetch_replies(30, &[REQUEST, b"unread"].concat(), true);
     let windows = Vec::from_iter(fixture.windows.try_iter().flatten());
     assert!(
         windows
@@ -109,9 +134,12 @@ fn check_first_flights(has_privilege: bool) {
 }
 
 /// Returns how many of 300 simultaneous requests advertise less than a first flight.
-fn count_withdrawn_windows(has_privilege: bool) -> usize {
+fn count_withdrawn_windows(has_privilege: bool, is_first_request: bool) -> usize {
     let fixture = Fixture::start(has_privilege, 20_000);
-    assert_eq!(fixture.fetch_replies(300, REQUEST), [20_000; 300]);
+    assert_eq!(
+        fixture.fetch_replies(300, REQUEST, is_first_request),
+        [20_000; 300]
+    );
     (fixture.windows.try_iter())
         .inspect(|[handshake_window, _]| assert!(*handshake_window >= FIRST_FLIGHT_BYTES))
         .filter(|[_, request_window]| *request_window < FIRST_FLIGHT_BYTES)
@@ -130,12 +158,17 @@ fn simultaneous_replies_fit_their_windows_without_the_privilege() {
 
 #[test]
 fn surge_of_requests_withdraws_windows_and_loses_no_byte_with_the_privilege() {
-    run_in_namespaces(|| assert_ne!(count_withdrawn_windows(true), 0));
+    run_in_namespaces(|| assert_ne!(count_withdrawn_windows(true, false), 0));
+}
+
+#[test]
+fn surge_of_first_requests_keeps_every_window_with_the_privilege() {
+    run_in_namespaces(|| assert_eq!(count_withdrawn_windows(true, true), 0));
 }
 
 #[test]
 fn surge_of_requests_keeps_every_window_without_the_privilege() {
-    run_in_namespaces(|| assert_eq!(count_withdrawn_windows(false), 0));
+    run_in_namespaces(|| assert_eq!(count_withdrawn_windows(false, true), 0));
 }
 
 /// Sends [`PAYLOAD`] up to `length` in parts of varying size, each of which ends with an urgent byte.

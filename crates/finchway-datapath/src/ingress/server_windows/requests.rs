@@ -27,9 +27,19 @@ const MAX_SMALL_ANSWER_BYTES: usize = FIRST_FLIGHT_BYTES / 2;
 /// What the default receive buffer of Linux takes from a near server without a read.
 const NEAR_WINDOW_BYTES: usize = 2 * DEFAULT_WINDOW_BYTES;
 
+/// A first flight that ends within this time beyond the round trip has crossed a line of at least 30 Mbit/s.
+const MAX_UNQUEUED_FLIGHT_DELAY: Duration = Duration::from_millis(4);
+
 impl ServerWindows {
-    /// Call when the stream has data for its server. See [`StreamInput::is_request_held`].
-    pub fn handle_request(&mut self, input: &mut StreamInput, socket: &dyn SocketIo, now: Instant) {
+    /// Call when the stream has data for its server, to which it has written `written_bytes` before.
+    /// See [`StreamInput::is_request_held`].
+    pub fn handle_request(
+        &mut self,
+        input: &mut StreamInput,
+        socket: &dyn SocketIo,
+        written_bytes: u64,
+        now: Instant,
+    ) {
         let (Some(flow), buffer) = (&mut input.flow, &mut input.buffer) else {
             return;
         };
@@ -51,13 +61,15 @@ impl ServerWindows {
                 let is_interactive = flow.answer_bytes <= FIRST_WINDOW_BYTES;
                 if pause >= IDLE_DURATION || (has_paused && !is_interactive) {
                     flow.state = FlowState::RequestHeld;
+                    // A withdrawal splits the request. A server that has used a SYN cookie resets a second
+                    // segment, and one that serves a single request may read once, or close with unread input.
+                    flow.allows_withdrawal = written_bytes > 0;
                     self.held_count += 1;
                     self.requests.lock().push_request(HeldRequest {
                         worker: self.worker,
                         key: flow.key,
                         held_at: now,
-                        is_first: flow.answer_bytes == 0,
-                        can_withdraw_window: socket.can_withdraw_window(),
+                        can_withdraw_window: flow.allows_withdrawal && socket.can_withdraw_window(),
                     });
                 } else if has_paused || follows_narrowed_answer || flow.has_message_ended(buffer) {
                     // Turns leave a gap for an answer like the previous one. A correction afterwards
@@ -79,8 +91,10 @@ impl ServerWindows {
         if self.compute_request_time(now)? > now {
             return None;
         }
+        let has_room = self.compute_lease_time(now) <= now;
+        let key = (self.requests.lock()).pop_request(self.worker, has_room, now)?;
         self.held_count -= 1;
-        self.requests.lock().pop_request(self.worker, now)
+        Some(key)
     }
 
     pub(super) fn compute_request_time(&self, now: Instant) -> Option<Instant> {
@@ -88,7 +102,7 @@ impl ServerWindows {
             return None;
         }
         let ready_at = self.compute_lease_time(now);
-        (self.requests.lock()).get_next_timeout(ready_at, self.budget.get_rate(), now)
+        (self.requests.lock()).get_next_timeout(self.worker, ready_at, self.budget.get_rate(), now)
     }
 
     /// Returns when the budget has room for the next answer. One that is likely to be small does not wait
@@ -139,7 +153,8 @@ impl ServerWindows {
         };
         // A request of one byte cannot be split, and a server that is sending would lose segments.
         let narrowed_bytes = narrowed_bytes.filter(|&byte_count| {
-            request_bytes > 1
+            flow.allows_withdrawal
+                && request_bytes > 1
                 && buffer.get_retained_bytes() + buffer.get_unread_bytes() == 0
                 && socket.start_window_withdrawal(byte_count)
         });
@@ -160,6 +175,25 @@ impl ServerWindows {
         } else {
             self.widen_window(flow, buffer, socket, now);
             self.await_response(flow, window_bytes, now);
+        }
+    }
+
+    /// Takes an answer that has filled a first flight, to a request that left at `released_at`.
+    ///
+    /// On a line whose rate is only a guess, a flight that has met no queue returns its lease to the held
+    /// requests, like an ACK in TCP's slow start. The guess alone needed 1.5 s to admit 300 answers.
+    pub(super) fn record_download(
+        &mut self,
+        flow: &ServerFlow,
+        released_at: Instant,
+        now: Instant,
+    ) {
+        (self.requests.lock().answers).record_download(released_at, now);
+        if !self.budget.is_measured()
+            && now - released_at < flow.refills.get_min_rtt() + MAX_UNQUEUED_FLIGHT_DELAY
+            && self.has_backlog(now)
+        {
+            self.budget.release_tokens(MAX_FIRST_ANSWER_BYTES, now);
         }
     }
 

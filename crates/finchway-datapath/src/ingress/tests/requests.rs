@@ -45,7 +45,7 @@ fn simultaneous_requests_on_a_new_exit_each_admit_a_first_flight() {
     for round_trip_milliseconds in [2, 10, 100] {
         run_in_both_modes(|mut exit| {
             exit.set_rate(1e6, 1e6);
-            let keys = [(); 30].map(|()| exit.send_request(round_trip_milliseconds, 12_000));
+            let keys = [(); 30].map(|()| exit.send_later_request(round_trip_milliseconds, 12_000));
             exit.run_for(1000);
             assert_first_flights(&exit, &keys);
         });
@@ -90,9 +90,9 @@ fn a_window_that_shrank_during_one_answer_admits_a_first_flight_of_the_next() {
 /// Returns an exit after 200 simultaneous answers of `answer_bytes`, and its streams.
 fn finish_surge(mut exit: Exit, answer_bytes: usize) -> (Exit, [StreamKey; 200]) {
     // These show that the answers are downloads.
-    (0..3).for_each(|_| _ = exit.send_request(10, 40_000));
+    (0..3).for_each(|_| _ = exit.send_later_request(10, 40_000));
     exit.run_for(50);
-    let keys = [(); 200].map(|()| exit.send_request(10, answer_bytes));
+    let keys = [(); 200].map(|()| exit.send_later_request(10, answer_bytes));
     exit.run_for(12_000);
     (exit, keys)
 }
@@ -176,7 +176,7 @@ fn used_streams_that_wake_together_keep_their_windows_and_build_no_queue_without
 #[test]
 fn a_surge_builds_no_queue_after_the_privilege_is_lost() {
     let mut exit = Exit::with_privilege(true);
-    let keys = [(); 300].map(|()| exit.send_request(10, ENDLESS));
+    let keys = [(); 300].map(|()| exit.send_later_request(10, ENDLESS));
     exit.run_for(20);
     (keys.iter()).for_each(|&key| exit.streams[key].wire.allow_window_withdrawal(0, false));
     let max_queue = exit.run_for(1000);
@@ -187,7 +187,7 @@ fn a_surge_builds_no_queue_after_the_privilege_is_lost() {
 fn streams_that_wake_together_repeatedly_build_no_queue() {
     for (answer_bytes, interval) in [(40_000, 2500), (40_000, 5000), (12_000, 4000)] {
         run_in_both_modes(|mut exit| {
-            let keys = [(); 100].map(|()| exit.send_request(20, answer_bytes));
+            let keys = [(); 100].map(|()| exit.send_later_request(20, answer_bytes));
             for _ in 0..4 {
                 let max_queue = exit.run_for(interval);
                 assert!(max_queue < 40.0, "{answer_bytes} {interval}: {max_queue}");
@@ -204,10 +204,10 @@ fn streams_that_wake_together_repeatedly_build_no_queue() {
 #[test]
 fn running_downloads_move_during_a_surge_of_requests() {
     run_in_both_modes(|mut exit| {
-        let keys = [(); 20].map(|()| exit.send_request(10, ENDLESS));
+        let keys = [(); 20].map(|()| exit.send_later_request(10, ENDLESS));
         exit.run_for(3000);
         for _ in 0..20 {
-            (0..30).for_each(|_| _ = exit.send_request(10, ENDLESS));
+            (0..30).for_each(|_| _ = exit.send_later_request(10, ENDLESS));
             exit.run_for(5);
         }
         let previous_bytes = keys.map(|key| exit.streams[key].received_bytes);
@@ -221,9 +221,9 @@ fn running_downloads_move_during_a_surge_of_requests() {
 #[test]
 fn requests_to_a_server_that_never_answers_delay_no_later_request() {
     run_in_both_modes(|mut exit| {
-        (0..600).for_each(|_| _ = exit.send_request(10, 0));
+        (0..600).for_each(|_| _ = exit.send_later_request(10, 0));
         exit.run_for(20);
-        let later_key = exit.send_request(10, 0);
+        let later_key = exit.send_later_request(10, 0);
         exit.run_for(16);
         assert!(!exit.is_request_held(later_key));
     });
@@ -232,7 +232,7 @@ fn requests_to_a_server_that_never_answers_delay_no_later_request() {
 #[test]
 fn small_answers_let_more_requests_pass() {
     run_in_both_modes(|mut exit| {
-        let keys = [(); 500].map(|()| exit.send_request(10, 200));
+        let keys = [(); 500].map(|()| exit.send_later_request(10, 200));
         exit.run_for(700);
         assert!(!keys.iter().any(|&key| exit.is_request_held(key)));
     });
@@ -273,7 +273,7 @@ fn near_servers_in_a_surge_get_only_the_first_window() {
         [(true, FIRST_WINDOW_BYTES), (false, RESTORING_WINDOW_BYTES)]
     {
         let mut exit = Exit::with_privilege(has_privilege);
-        let keys = [(); 30].map(|()| exit.send_request(0, ENDLESS));
+        let keys = [(); 30].map(|()| exit.send_later_request(0, ENDLESS));
         let max_queue = exit.run_for(300);
         assert!(max_queue < 25.0, "{max_queue}");
         assert_eq!(exit.streams[keys[20]].request_window_bytes, expected_bytes);
@@ -284,7 +284,7 @@ fn near_servers_in_a_surge_get_only_the_first_window() {
 #[test]
 fn requests_of_a_surge_each_admit_a_first_flight_with_the_privilege() {
     let mut exit = Exit::with_privilege(true);
-    let keys = [(); 300].map(|()| exit.send_request(10, 12_000));
+    let keys = [(); 300].map(|()| exit.send_later_request(10, 12_000));
     exit.run_for(3000);
     assert_first_flights(&exit, &keys);
 }
@@ -315,7 +315,7 @@ fn irregular_requests_with_small_answers_do_not_wait_on_a_slow_line() {
 #[test]
 fn the_first_segment_of_a_withdrawn_window_is_passed_on_at_once() {
     let mut exit = Exit::with_privilege(true);
-    let keys = [(); 300].map(|()| exit.send_request(10, ENDLESS));
+    let keys = [(); 300].map(|()| exit.send_later_request(10, ENDLESS));
     let mut segment_count = 0;
     for _ in 0..700 {
         exit.run_for(1);
@@ -352,7 +352,6 @@ fn requests_add_no_windows_beyond_the_memory_share_of_a_reader_that_has_stopped(
 
 /// A server that has answered with a SYN cookie, and has dropped the handshake's ACK, resets a second segment.
 #[test]
-#[should_panic(expected = "first requests were split")]
 fn a_surge_sends_a_connections_first_request_in_one_segment() {
     let mut exit = Exit::with_privilege(true);
     let keys = [(); 300].map(|()| exit.send_request(10, ENDLESS));
@@ -362,4 +361,57 @@ fn a_surge_sends_a_connections_first_request_in_one_segment() {
         .filter(|&&key| exit.streams[key].is_request_split))
     .count();
     assert_eq!(split_count, 0, "first requests were split");
+}
+
+/// A server that closes with unread input loses what its window does not admit.
+fn check_short_replies_among_downloads(send_request: fn(&mut Exit, u64, usize) -> StreamKey) {
+    let mut exit = Exit::with_privilege(true);
+    let keys = [(); 30].map(|()| {
+        let key = send_request(&mut exit, 10, 12_000);
+        (0..9).for_each(|_| _ = send_request(&mut exit, 10, 40_000));
+        key
+    });
+    exit.run_for(8000);
+    assert_first_flights(&exit, &keys);
+}
+
+#[test]
+fn first_requests_among_downloads_each_admit_a_first_flight() {
+    check_short_replies_among_downloads(Exit::send_request);
+}
+
+#[test]
+#[should_panic(expected = "a request admits less than a first flight")]
+fn later_requests_among_downloads_each_admit_a_first_flight() {
+    check_short_replies_among_downloads(Exit::send_later_request);
+}
+
+#[test]
+fn first_requests_wait_for_room_while_later_ones_surge() {
+    let mut exit = Exit::with_privilege(true);
+    let keys = [(); 200].map(|()| {
+        [
+            exit.send_later_request(10, ENDLESS),
+            exit.send_request(10, ENDLESS),
+        ]
+    });
+    let max_queue = exit.run_for(900);
+    assert!(max_queue < 40.0, "the downlink queued {max_queue} ms");
+    assert!((keys.iter()).all(|&[key, _]| exit.streams[key].received_bytes > 0));
+}
+
+#[test]
+fn first_requests_exceed_a_guessed_rate_only_while_their_answers_meet_no_queue() {
+    for (line_rate, expected_held) in [(100e6, false), (1.05 * RATE, true)] {
+        let mut exit = Exit::with_privilege(true);
+        (exit.downlink.is_measured, exit.line_rate) = (false, line_rate);
+        exit.set_rate(RATE, RATE);
+        let keys = [(); 200].map(|()| exit.send_request(10, 36_000));
+        let max_queue = exit.run_for(900);
+        assert!(max_queue < 40.0, "the downlink queued {max_queue} ms");
+        assert_eq!(
+            keys.iter().any(|&key| exit.is_request_held(key)),
+            expected_held
+        );
+    }
 }
