@@ -40,7 +40,7 @@ But an independent test showed that this was a queue without a bound, shared by 
 A wait with a bound only delays the overload, and the table revealed who had been contacted. Refusing such streams is the option that we have not tried.
 
 **Deferring every restoration** cut replies. An independent test kept the downlink full from another program, and 11 of 12 servers still had a narrow window 5 s after their download.
-Restorations now pass up to 15% of the rate, with a burst of 5 s of that. That test then cut 0 and 2 of 12 replies, and the case passed three runs of three. Beyond that rate, such a reply can still be cut.
+Restorations now pass up to 15% of the rate, with a burst of 5 s of that. That test then cut 0 and 2 of 12 replies, and the case passed three runs of three. Beyond that rate, such a reply can still be cut. The lock [cut replies too](n-foreign-queue-cuts-late-replies.md).
 
 ## Tests
 

@@ -310,11 +310,17 @@ impl WindowBudget {
         (self.shared.lock().bucket).charge_tokens(-to_wire_bytes(byte_count), now);
     }
 
-    /// Takes `byte_count` bytes that have arrived from `lease`, and charges those beyond it.
-    pub fn record_arrival(&mut self, lease: &mut WindowLease, byte_count: usize, now: Instant) {
+    /// Takes `byte_count` bytes that have arrived from `lease`, and charges those beyond it. Returns the latter.
+    pub fn record_arrival(
+        &mut self,
+        lease: &mut WindowLease,
+        byte_count: usize,
+        now: Instant,
+    ) -> usize {
         let leased_bytes = lease.byte_count.min(byte_count);
         lease.byte_count -= leased_bytes;
         self.charge_input(to_wire_bytes(byte_count - leased_bytes), now);
+        byte_count - leased_bytes
     }
 
     /// Takes back a `lease` that its server will not use. Under load, a refund would come too late to fill

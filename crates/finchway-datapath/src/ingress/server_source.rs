@@ -1,6 +1,8 @@
 //! Measures the servers of all workers as one source, so that no worker's servers confirm another's delay.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
+
+use finchway_scheduler::RateMeter;
 
 use super::{
     downlink::DelaySample,
@@ -9,9 +11,14 @@ use super::{
     source_limit::SourceLimit,
 };
 
+/// Averages several first windows on a slow line.
+const UNLEASED_TIME_CONSTANT: Duration = Duration::from_secs(1);
+
 #[derive(Debug)]
 pub(super) struct ServerSource {
     pub meter: SourceMeter,
+    /// The part of that input which no request or turn has leased, in wire bytes.
+    pub unleased_input: RateMeter,
     pub delay: ServerDelayMeter,
     pub limit: SourceLimit,
     pub policer: PolicerDetector,
@@ -21,6 +28,7 @@ impl ServerSource {
     pub fn new(now: Instant) -> Self {
         Self {
             meter: SourceMeter::new(now),
+            unleased_input: RateMeter::new(UNLEASED_TIME_CONSTANT, now),
             delay: ServerDelayMeter::new(now),
             limit: SourceLimit::new(now),
             policer: PolicerDetector::new(now),

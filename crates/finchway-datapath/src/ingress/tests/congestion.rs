@@ -3,15 +3,19 @@
 use super::server_model::{ENDLESS, Exit, RATE};
 use crate::ingress::receive_buffer::FIRST_FLIGHT_BYTES;
 
-/// Returns an exit without the privilege whose servers have fallen silent behind a queue of 100 ms.
-fn create_congested_exit(rate: f64) -> Exit {
+const SLOW_RATE: f64 = RATE / 20.0;
+
+/// Returns an exit without the privilege, with eight transfers behind a queue of 100 ms. The servers of
+/// `silent_count` of them have fallen silent. Until 5 s before the queue, the line has carried `peak_rate`.
+fn create_congested_exit(peak_rate: f64, silent_count: usize) -> Exit {
     let mut exit = Exit::new();
-    exit.set_rate(RATE / 20.0, RATE / 20.0);
+    exit.set_rate(peak_rate, peak_rate);
+    exit.run_for(120_000);
+    exit.set_rate(SLOW_RATE, SLOW_RATE);
     let keys = [(); 8].map(|()| exit.send_request(20, ENDLESS));
     exit.run_for(5000);
     (exit.downlink.shared_delay, exit.downlink.measured_delay) = (0.1, 0.1);
-    exit.set_rate(rate, rate);
-    for key in keys {
+    for &key in &keys[..silent_count] {
         exit.streams[key].answer_bytes = exit.streams[key].sent_bytes;
     }
     exit.run_for(5000);
@@ -29,7 +33,7 @@ fn count_restrictions(exit: &Exit) -> (usize, usize) {
 
 #[test]
 fn without_the_privilege_windows_stay_narrow_and_locked_until_congestion_has_ended() {
-    let mut exit = create_congested_exit(RATE / 20.0);
+    let mut exit = create_congested_exit(SLOW_RATE, 8);
     let (narrow_count, locked_count) = count_restrictions(&exit);
     assert!(
         narrow_count > 0 && locked_count == 8,
@@ -42,12 +46,35 @@ fn without_the_privilege_windows_stay_narrow_and_locked_until_congestion_has_end
 
 #[test]
 fn restorations_that_take_a_small_part_of_the_downlink_are_not_deferred_by_congestion() {
-    assert_eq!(count_restrictions(&create_congested_exit(RATE / 4.0)).0, 0);
+    assert_eq!(
+        count_restrictions(&create_congested_exit(SLOW_RATE, 2)),
+        (6, 8)
+    );
+}
+
+#[test]
+fn another_programs_queue_neither_locks_buffers_nor_defers_restorations() {
+    assert_eq!(count_restrictions(&create_congested_exit(RATE, 8)), (0, 0));
+}
+
+#[test]
+#[should_panic(expected = "windows are narrow")]
+fn servers_that_finish_together_on_a_congested_line_get_their_windows_back() {
+    let (narrow_count, _) = count_restrictions(&create_congested_exit(SLOW_RATE, 8));
+    assert_eq!(narrow_count, 0, "windows are narrow");
+}
+
+#[test]
+fn input_without_a_lease_that_fills_the_line_locks_buffers() {
+    let mut exit = Exit::new();
+    (exit.downlink.shared_delay, exit.downlink.measured_delay) = (0.1, 0.1);
+    open_pushing_streams(&mut exit, 60, 15);
+    assert_ne!(count_restrictions(&exit).1, 0);
 }
 
 #[test]
 fn lasting_congestion_defers_a_restoration_only_for_a_bounded_time() {
-    let mut exit = create_congested_exit(RATE / 20.0);
+    let mut exit = create_congested_exit(SLOW_RATE, 8);
     exit.run_for(27_000);
     assert_eq!(count_restrictions(&exit).0, 0);
 }
