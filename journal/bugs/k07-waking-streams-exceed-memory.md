@@ -40,7 +40,16 @@ We first suspended growth in `publish_counts`, which the periodic timer calls to
 **Transfers can live on what the reservations leave.** An independent test filled the total with idle streams, and another user's download fell from 1,460 to 30 kB/s.
 Admission now ends an eighth of `max_queue_memory` earlier, and transfers keep that eighth even if inherited streams exceed the total.
 
+That was still too little at small limits. A window gets a sixteenth of its pool, and less as that fills, so 4 MiB allowed under 180 kB. Transfers now keep half of the limit, up to 16 MiB.
+At 32 MiB, that adds at most 9 MiB to the 64 of the total, where the manual allows 96. So it costs no stream.
+
 The copy itself remains. The default leaves room for it. In a cgroup of 256 MiB (virtual time), the released version was killed when its 3,000 streams woke. The fixed one admitted 914, and peaked at 109 MiB while they were blocked, and at 132 in an upgrade.
+
+## What remains
+
+**The default on a large host.** Each open stream has 16 KiB of credit and a server's window of 18 kB, which cannot be taken back. For 30,000 streams that is 1 GB of payload alone, beside 330 MiB of state.
+So 576 MiB could hold them only by evicting streams that have readers, or with windows that cut replies and break P3. `minimum_windows_fit_the_default_limit_on_a_large_host` is expected to fail.
+We did not bind a configured limit above the default either: raising it to 1 GiB would then lower the number of streams from 30,000 to 8,000.
 
 ## Test
 

@@ -52,6 +52,10 @@ const MIN_STANDING_QUEUE_LIMIT: usize = 24 << 20;
 /// Minimum windows leave this part of the limit to transfers, which would otherwise move 30 kB/s.
 const TRANSFER_DIVISOR: usize = 8;
 
+/// With half of a small limit, up to this, transfers keep their rate. What exceeds the part above comes
+/// from the 64 MiB that a process may need beyond its limit, so that it costs no stream.
+const MIN_TRANSFER_BYTES: usize = 16 << 20;
+
 /// One window or buffer grows by at most this part of what is free.
 const GROWTH_DIVISOR: usize = 4;
 
@@ -244,7 +248,9 @@ impl MemoryTotals {
         let wake_bytes = (self.stream_count * MIN_RESEND_BUFFER_BYTES)
             .saturating_sub(self.limit / 100 * (100 - MAX_ADMISSION_PERCENT));
         // Inherited streams, or those from before a reload, can exceed the total.
-        let unreserved_bytes = (self.compute_unreserved_bytes()).max(self.compute_transfer_bytes());
+        let unreserved_bytes = (self.compute_unreserved_bytes())
+            .max(self.compute_transfer_bytes())
+            .max(MIN_TRANSFER_BYTES.min(self.limit.min(self.total_limit) / 2));
         (self.limit / 100 * percent)
             .saturating_sub(self.state.max(wake_bytes))
             .min(unreserved_bytes / 100 * percent)
@@ -616,7 +622,7 @@ mod tests {
             };
             account.replace_charge(&mut Charge::default(), charge);
             account.synchronize_with(&budget, 0, 0);
-            assert!(account.get_spare_bytes() > 512 << 10);
+            assert!(account.get_spare_bytes() > 2 << 20);
             assert!(!budget.read_totals().admits_stream());
         }
     }

@@ -103,6 +103,17 @@ mod tests {
         }
     }
 
+    /// 30,000 streams have 1 GB of credit and windows that cannot be taken back.
+    #[test]
+    #[should_panic(expected = "exceeds the limit")]
+    fn minimum_windows_fit_the_default_limit_on_a_large_host() {
+        let total_limit = scale_to_total_limit(MAX_DEFAULT_BYTES, 64 << 30, u64::MAX);
+        assert!(
+            total_limit <= MAX_DEFAULT_BYTES + (64 << 20),
+            "total_limit {total_limit} exceeds the limit by more than 64 MiB"
+        );
+    }
+
     #[test]
     fn the_default_follows_the_available_memory_up_to_512_mib() {
         let defaults =
