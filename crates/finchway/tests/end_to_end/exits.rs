@@ -324,36 +324,66 @@ fn an_endpoints_bandwidth_rate_covers_uploads_to_another_address() {
     });
 }
 
+/// Returns the server's side of a stream that its application has reset, once a cut has dropped the RST.
+fn lose_reset(has_nat: bool) -> (Testnet, TcpStream) {
+    run_script("ip address add 192.0.2.1/32 dev lo; ip address add 192.0.2.2/32 dev lo");
+    if has_nat {
+        run_script(
+            "nft 'table ip nat { chain postrouting { type nat hook postrouting priority 100
+                ip saddr 192.0.2.2 ip daddr 192.0.2.1 snat to 192.0.2.2 fully-random; }; }'",
+        );
+    }
+    let listener = TcpListener::bind("192.0.2.1:0").unwrap();
+    let testnet = Testnet::start_minimal();
+    let changes = "exit_policy = ['accept 192.0.2.1:*']\nexit_source_addresses = ['192.0.2.2']";
+    reload_config(testnet.get_node("exit0"), changes, 0);
+    wait_for_policy(&testnet.get_proxy_address().to_string());
+    let address = listener.local_addr().unwrap();
+    let stream = testnet.open_stream(address);
+    let server = set_timeouts(listener.accept().unwrap().0);
+
+    run_script(&format!(
+        "nft 'table ip cut {{ chain input {{ type filter hook input priority 0
+                tcp dport {port} tcp flags rst counter; tcp dport {port} drop; }}; }}'",
+        port = address.port()
+    ));
+    SockRef::from(&stream)
+        .set_linger(Some(Duration::ZERO))
+        .unwrap();
+    drop(stream);
+    wait_until("the exit's RST has been dropped", || {
+        !String::from_utf8(run_script("nft list ruleset"))
+            .unwrap()
+            .contains("packets 0")
+    });
+    run_script("nft delete table ip cut");
+    (testnet, server)
+}
+
 #[test]
 fn a_server_learns_of_a_reset_whose_packet_was_lost() {
     run_in_namespaces(|| {
-        run_script("ip address add 192.0.2.1/32 dev lo; ip address add 192.0.2.2/32 dev lo");
-        let listener = TcpListener::bind("192.0.2.1:0").unwrap();
-        let testnet = Testnet::start_minimal();
-        let changes = "exit_policy = ['accept 192.0.2.1:*']\nexit_source_addresses = ['192.0.2.2']";
-        reload_config(testnet.get_node("exit0"), changes, 0);
-        wait_for_policy(&testnet.get_proxy_address().to_string());
-        let address = listener.local_addr().unwrap();
-        let stream = testnet.open_stream(address);
-        let mut server = set_timeouts(listener.accept().unwrap().0);
-
-        run_script(&format!(
-            "nft 'table ip cut {{ chain input {{ type filter hook input priority 0
-                tcp dport {port} tcp flags rst counter; tcp dport {port} drop; }}; }}'",
-            port = address.port()
-        ));
-        SockRef::from(&stream)
-            .set_linger(Some(Duration::ZERO))
-            .unwrap();
-        drop(stream);
-        wait_until("the exit's RST has been dropped", || {
-            !String::from_utf8(run_script("nft list ruleset"))
-                .unwrap()
-                .contains("packets 0")
-        });
-        run_script("nft flush ruleset");
+        let (_testnet, mut server) = lose_reset(false);
         let error = server.read(&mut [0]).unwrap_err();
         assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+    });
+}
+
+/// The RST ends the mapping, so the exit's SYN leaves from another port.
+#[test]
+#[should_panic(expected = "the server still has its connection")]
+fn a_server_learns_of_a_lost_reset_behind_nat_that_changes_ports() {
+    expect_panic_in_namespaces("the server still has its connection", || {
+        let (_testnet, mut server) = lose_reset(true);
+        server
+            .set_read_timeout(Some(Duration::from_secs(8)))
+            .unwrap();
+        let error_kind = server.read(&mut [0]).unwrap_err().kind();
+        assert_eq!(
+            error_kind,
+            ErrorKind::ConnectionReset,
+            "the server still has its connection"
+        );
     });
 }
 

@@ -15,6 +15,12 @@ pub fn run_in_namespaces(test: impl FnOnce()) {
     run_in_namespaces_within(TIMEOUT, test);
 }
 
+/// For a test with `#[should_panic]`, whose child process passes only if `test` panics with `expected_message`.
+pub fn expect_panic_in_namespaces(expected_message: &str, test: impl FnOnce()) {
+    run_in_namespaces(test);
+    assert!(env::var_os(MARKER_VARIABLE).is_some(), "{expected_message}");
+}
+
 pub fn run_in_namespaces_within(timeout: Duration, test: impl FnOnce()) {
     if env::var_os(MARKER_VARIABLE).is_some() {
         let resolv_conf = NamedTempFile::new().unwrap();
