@@ -4,7 +4,10 @@
 //! the client knows which of its circuits meet at an exit. `journal/bugs/k09-client-fills-small-hop.md`
 //! has the alternatives.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
 
@@ -18,11 +21,13 @@ use crate::{RateMeter, TokenBucket};
 /// The part of a guard's uplink that a client gets when it is alone there.
 const LONE_SHARE: f64 = SHARED_FRACTION * SHARE_FACTOR / (SHARE_FACTOR + 1.0);
 
-/// A circuit counts only beyond a burst of this size. Every download and page starts with
-/// low-rate cells, and a surge of those ends before a demotion could help.
-const UNCOUNTED_BYTES: f64 = 48.0 * 1024.0;
-/// That burst returns slowly, or sessions that poll would never count, however many there are.
-const UNCOUNTED_BYTES_PER_SECOND: f64 = 500.0;
+/// A circuit is active from a burst of this size until its traffic has stayed below that rate for 8 s. At
+/// longer intervals, low-rate bursts do not fill a relay even if each of its circuits carries them.
+const MAX_IDLE_BYTES: f64 = 4000.0;
+const MAX_IDLE_BYTES_PER_SECOND: f64 = 500.0;
+/// An active circuit counts only after this time. Every download and page starts with low-rate cells,
+/// and a surge of those ends before a demotion could help.
+const UNCOUNTED_DURATION: Duration = Duration::from_secs(1);
 
 /// The low-rate traffic of one client's circuits through one relay. A clone shares it.
 #[derive(Clone, Debug)]
@@ -37,7 +42,8 @@ pub struct CircuitLoad {
     /// could exceed a share with any two circuits, and learn whether they have the same client.
     allowance: TokenBucket,
     bytes: RateMeter,
-    uncounted_bytes: TokenBucket,
+    idle_allowance: TokenBucket,
+    active_since: Option<Instant>,
     /// `None` while `shares` include `bytes`.
     demoted_until: Option<Instant>,
 }
@@ -68,16 +74,16 @@ impl CircuitLoad {
             shares: hops.into_iter().map(compute_limit).collect(),
             allowance: TokenBucket::new(max_rate, max_rate * BURST_SECONDS, now),
             bytes: RateMeter::new(TIME_CONSTANT, now),
-            uncounted_bytes: TokenBucket::new(UNCOUNTED_BYTES_PER_SECOND, UNCOUNTED_BYTES, now),
+            idle_allowance: TokenBucket::new(MAX_IDLE_BYTES_PER_SECOND, MAX_IDLE_BYTES, now),
+            active_since: None,
             demoted_until: None,
         }
     }
 
     /// Counts low-rate cells of `wire_bytes`. Returns whether the circuit must be demoted now.
     pub fn record_cells(&mut self, wire_bytes: usize, now: Instant) -> bool {
-        if self
-            .uncounted_bytes
-            .try_charge_tokens(wire_bytes as f64, now)
+        self.record_activity(wire_bytes, now);
+        if (self.active_since).is_none_or(|time| now < time + UNCOUNTED_DURATION)
             || !self.allowance.try_charge_tokens(wire_bytes as f64, now)
         {
             return false;
@@ -102,6 +108,27 @@ impl CircuitLoad {
         }
         self.demoted_until = must_demote.then(|| now + DEMOTION_DURATION);
         must_demote
+    }
+
+    /// Returns whether the hops must keep the circuit demoted. That lasts until its next cells find room in
+    /// the shares: an exit sends a whole burst before a new demotion could reach it.
+    pub fn is_demoted(&self, now: Instant) -> bool {
+        self.demoted_until.is_some() && !self.is_idle(now)
+    }
+
+    fn record_activity(&mut self, wire_bytes: usize, now: Instant) {
+        if self.is_idle(now) {
+            (self.active_since, self.demoted_until) = (None, None);
+        }
+        self.idle_allowance.charge_tokens(wire_bytes as f64, now);
+        if self.idle_allowance.get_tokens(now) < 0.0 {
+            self.idle_allowance.limit_debt(0.0, now);
+            self.active_since.get_or_insert(now);
+        }
+    }
+
+    fn is_idle(&self, now: Instant) -> bool {
+        self.idle_allowance.get_tokens(now) >= MAX_IDLE_BYTES
     }
 }
 
@@ -149,23 +176,41 @@ mod tests {
         }
     }
 
+    /// Counts each reply as the exit does, which has sent it before the client can demote its circuit.
     #[test]
     fn sessions_that_poll_stay_below_the_limit_of_a_hop() {
-        let (start_time, period) = (Instant::now(), Duration::from_millis(2100));
-        let share = HopShare::new(start_time);
-        let create_load = |_| CircuitLoad::new([(share.clone(), HOP_RATE)], start_time);
-        let mut loads = Vec::from_iter((0..150).map(create_load));
-        for exchange_index in 0..150 * 20 {
-            let now = start_time + period * exchange_index / 150;
-            loads[exchange_index as usize % 150].record_cells(16_000, now);
+        for (session_count, reply_bytes, period_ms) in
+            [(150, 16_000, 2100), (300, 4000, 1000), (340, 18_000, 5000)]
+        {
+            let (start_time, period) = (Instant::now(), Duration::from_millis(period_ms));
+            let share = HopShare::new(start_time);
+            let create_load = |_| CircuitLoad::new([(share.clone(), HOP_RATE)], start_time);
+            let mut loads = Vec::from_iter((0..session_count).map(create_load));
+            for round_index in 0..20 {
+                let mut prioritized_bytes = 0;
+                for (index, load) in (0..).zip(&mut loads) {
+                    let now = start_time + period * round_index + period * index / session_count;
+                    prioritized_bytes += usize::from(!load.is_demoted(now)) * reply_bytes;
+                    load.record_cells(reply_bytes, now);
+                }
+                let percent =
+                    100.0 * prioritized_bytes as f64 / period.as_secs_f64() / HOP_RATE as f64;
+                assert!(
+                    round_index < 4 || (40.0..65.0).contains(&percent),
+                    "{percent}% in round {round_index} of {session_count} sessions"
+                );
+            }
         }
-        let prioritized_count = loads
-            .iter()
-            .filter(|load| load.demoted_until.is_none())
-            .count();
-        let percent =
-            100.0 * 16_000.0 * prioritized_count as f64 / period.as_secs_f64() / HOP_RATE as f64;
-        assert!(percent < MAX_LOW_RATE_PERCENT as f64, "{percent}%");
+    }
+
+    #[test]
+    fn demotion_is_no_longer_renewed_once_the_circuit_is_idle() {
+        let start_time = Instant::now();
+        let mut load = CircuitLoad::new([], start_time);
+        load.record_cells(16_000, start_time);
+        load.demoted_until = Some(start_time + DEMOTION_DURATION);
+        let is_demoted = |seconds| load.is_demoted(start_time + Duration::from_secs(seconds));
+        assert_eq!([7, 9].map(is_demoted), [true, false]);
     }
 
     #[test]

@@ -45,6 +45,19 @@ impl Forwarder {
         }
     }
 
+    /// Renews a demotion by the circuit's client before it expires at the hops.
+    pub(super) fn maintain_demotion(
+        &mut self,
+        key: ChannelKey,
+        links: &mut Links,
+        context: &mut Context,
+    ) {
+        let load = (self.get_multiplexer(key)).and_then(|end| end.low_rate_load.as_ref());
+        if load.is_some_and(|load| load.is_demoted(context.now)) {
+            self.demote_circuit(key, links, context);
+        }
+    }
+
     /// The frame counts only on its way from the guard.
     pub fn handle_demotion(&mut self, key: ChannelKey, links: &mut Links, context: &mut Context) {
         if self.channels[key].is_inbound {
