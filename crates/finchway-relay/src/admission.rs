@@ -12,6 +12,7 @@ mod pool;
 
 use std::{sync::Arc, time::Instant};
 
+use finchway_directory::LineRates;
 use finchway_protocol::{
     hop::HopRole,
     reason::{RefusalReason, ResetReason},
@@ -128,7 +129,8 @@ struct State {
     ledger: Ledger,
     /// Without a capacity, the rate that the uplink has proved limits the circuits.
     is_limited_to_proven_rate: bool,
-    is_line_tested: bool,
+    /// Present once the line has been tested.
+    line_rates: Option<LineRates>,
     max_circuits: Option<usize>,
     serves_streams: bool,
 }
@@ -147,7 +149,7 @@ impl Admission {
             state: Mutex::new(State {
                 ledger: Ledger::default(),
                 is_limited_to_proven_rate: false,
-                is_line_tested: false,
+                line_rates: None,
                 max_circuits,
                 serves_streams: true,
             }),
@@ -309,8 +311,8 @@ impl Admission {
     }
 
     /// The uplink's rate now rests on a test, even if that gave only a lower bound.
-    pub fn record_line_test(&self) {
-        self.state.lock().is_line_tested = true;
+    pub fn record_line_test(&self, rates: LineRates) {
+        self.state.lock().line_rates = Some(rates);
     }
 
     pub fn get_status(&self) -> AdmissionStatus {
@@ -434,12 +436,17 @@ impl Admission {
     ) -> (Capacity, Usage) {
         let (load, uplink) = (self.data_path.get_load(), self.data_path.get_uplink());
         let uplink_rate = uplink.get_capacity();
+        let saturated_rate = uplink.get_saturated_rate();
         let capacity = Capacity {
             uplink_rate,
-            saturated_rate: uplink.get_saturated_rate(),
-            proven_rate: (state.is_limited_to_proven_rate && uplink_rate.is_none())
-                .then(|| uplink.get_rate()),
-            is_tested: state.is_line_tested,
+            saturated_rate,
+            proven_rate: (state.is_limited_to_proven_rate && uplink_rate.is_none()).then(|| {
+                // A queue at one peer lowers the pacing rate, but not what a test has proved.
+                let tested_rate = state.line_rates.map_or(0, |rates| rates.uplink.rate);
+                (uplink.get_rate()).max(tested_rate.min(saturated_rate.unwrap_or(u64::MAX)))
+            }),
+            is_tested: state.line_rates.is_some(),
+            downlink_rate: state.line_rates.map_or(0, |rates| rates.downlink.rate),
             max_circuits: state.max_circuits,
             max_descriptors: self.max_descriptors,
             max_queue_memory: load.max_queue_memory,

@@ -74,6 +74,8 @@ pub struct Capacity {
     pub proven_rate: Option<u64>,
     /// A test of the line has given `proven_rate`, so the line may be no faster.
     pub is_tested: bool,
+    /// What the downlink has carried in tests or under load, or zero.
+    pub downlink_rate: u64,
     pub max_circuits: Option<usize>,
     pub max_descriptors: usize,
     pub max_queue_memory: u64,
@@ -105,8 +107,13 @@ impl Capacity {
 
     /// Returns `saturated_rate` if it is so far below `uplink_rate` that the line has slowed.
     pub fn find_slowed_rate(&self) -> Option<u64> {
-        let max_rate = self.uplink_rate? / 100 * OUTDATED_CAPACITY_PERCENT;
-        self.saturated_rate.filter(|&rate| rate < max_rate)
+        (self.saturated_rate)
+            .filter(|&rate| self.uplink_rate.is_some() && self.is_below_capacity(rate))
+    }
+
+    /// Returns whether an uplink that carries only `rate` is far slower than `uplink_rate`, or has none.
+    pub fn is_below_capacity(&self, rate: u64) -> bool {
+        (self.uplink_rate).is_none_or(|capacity| rate < capacity / 100 * OUTDATED_CAPACITY_PERCENT)
     }
 
     /// Returns whether `circuit_count` circuits need more than an unmeasured uplink has delivered.

@@ -44,7 +44,9 @@ pub struct Usage {
     pub circuits: PoolUsage,
     /// New users' circuits that the node has admitted within `START_DURATION`.
     pub starting_circuits: PoolUsage,
-    /// Those of the `START_DURATION` before that.
+    /// The low-rate load when the first of them started, or zero.
+    pub rate_before_starts: u64,
+    /// The starts of the `START_DURATION` before that.
     pub previous_start_count: usize,
     /// Circuit handshakes that wait for a thread.
     pub handshakes: PoolUsage,
@@ -91,6 +93,14 @@ impl Burst {
     }
 }
 
+/// One of [`Usage::starting_circuits`].
+struct Start {
+    expires_at: Instant,
+    /// The node's low-rate load at the admission.
+    interactive_rate: u64,
+    _lease: Lease,
+}
+
 /// The counters behind [`Usage`], which documents them. A dropped lease updates its pool by itself.
 #[derive(Default)]
 pub struct Ledger {
@@ -104,8 +114,8 @@ pub struct Ledger {
     pub streams: Pool,
     pub connecting_streams: Pool,
     starting_circuits: Pool,
-    /// The leases of `starting_circuits` with their expiries, earliest first.
-    start_leases: VecDeque<(Instant, Lease)>,
+    /// Earliest first.
+    starts: VecDeque<Start>,
     /// When the leases that expired within `START_DURATION` did so, earliest first.
     previous_start_times: VecDeque<Instant>,
     /// Earliest first.
@@ -119,8 +129,8 @@ impl Ledger {
     /// Without a `requester`, only the totals limit a request.
     pub fn get_usage(&mut self, load: Load, requester: Option<Holder>, now: Instant) -> Usage {
         self.release_expired_slots(now);
-        while let Some((time, _)) = self.start_leases.pop_front_if(|(time, _)| *time <= now) {
-            self.previous_start_times.push_back(time);
+        while let Some(start) = self.starts.pop_front_if(|start| start.expires_at <= now) {
+            self.previous_start_times.push_back(start.expires_at);
         }
         let is_expired = |time: &mut Instant| now - *time >= START_DURATION;
         while self.previous_start_times.pop_front_if(is_expired).is_some() {}
@@ -128,6 +138,10 @@ impl Ledger {
             load,
             requester,
             starting_circuits: self.starting_circuits.get_usage(requester),
+            rate_before_starts: self
+                .starts
+                .front()
+                .map_or(0, |start| start.interactive_rate),
             previous_start_count: self.previous_start_times.len(),
             circuits: self.circuits.get_usage(requester),
             handshakes: self.handshakes.get_usage(requester),
@@ -179,9 +193,12 @@ impl Ledger {
                 // Leases that expired together would let the next circuits start together too.
                 let max_count = policy::compute_start_limit(capacity, usage).unwrap_or(usize::MAX);
                 let spacing = START_DURATION.div_f64(max_count as f64);
-                let spaced_expiry = self.start_leases.back().map(|(time, _)| *time + spacing);
-                let expiry = spaced_expiry.unwrap_or(now).max(now + START_DURATION);
-                self.start_leases.push_back((expiry, lease));
+                let spaced_expiry = self.starts.back().map(|start| start.expires_at + spacing);
+                self.starts.push_back(Start {
+                    expires_at: spaced_expiry.unwrap_or(now).max(now + START_DURATION),
+                    interactive_rate: usage.load.interactive_rate,
+                    _lease: lease,
+                });
             }
             Err(refusal) if refusal.scope == RefusalScope::Pace => {
                 let burst = self.get_burst(now).unwrap_or(Burst {
@@ -203,7 +220,7 @@ impl Ledger {
             had_recent_overload: false,
             ..*usage
         };
-        if capacity.saturated_rate.is_some()
+        if (capacity.saturated_rate).is_some_and(|rate| capacity.is_below_capacity(rate))
             && matches!(class, RequestClass::Circuit(request) if request.purpose == CircuitPurpose::Normal)
             && policy::find_overload(capacity, &usage) == Some(RefusalReason::InteractiveLoad)
         {

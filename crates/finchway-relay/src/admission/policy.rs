@@ -9,7 +9,7 @@ use finchway_protocol::{frame::CircuitPurpose, hop::HopRole, reason::RefusalReas
 use finchway_scheduler::priority::MAX_LOW_RATE_PERCENT;
 
 use super::{
-    capacity::{Capacity, Limit},
+    capacity::{Capacity, Limit, UPLINK_RATE_PER_CIRCUIT},
     ledger::{MAX_BURST_DURATION, START_DURATION, Usage},
     pool::{Holder, PoolUsage, TENTH_WEIGHT, UNIT_WEIGHT},
 };
@@ -39,16 +39,17 @@ const MOVE_RESERVE_PERCENT: usize = 50;
 
 /// The low-rate traffic of a new circuit's first second: its build, a standby's, a spare's, and an exchange.
 const START_BYTES: u64 = 10_000;
-/// On a full uplink, the circuits that are starting may exceed those of the previous second by this share of
+/// The low-rate load that a new circuit is assumed to add, in bytes per second. With 3,584, a burst of
+/// chats that did not fit added 170 to 220 ms to admitted ones, instead of 50 to 80.
+const ASSUMED_SESSION_RATE: u64 = 5000;
+/// On a full line, the circuits that are starting may exceed those of the previous second by this share of
 /// the capacity, because bulk yields only after a round trip or more. The share is divided by the cube of
-/// the uplink's use, so a node that is mostly idle admits any burst.
+/// the line's use, so a node that is mostly idle admits any burst.
 const START_INCREASE_SHARE: f64 = 0.02;
 /// A page that opens this many circuits waits at no node.
 const MIN_STARTING_COUNT: usize = 6;
-/// The limit on low-rate traffic in a lasting burst, whose latest circuits the measured load does not include yet.
-const BURST_LOW_RATE_PERCENT: u64 = 50;
-/// The same in a crowd, with `START_BYTES` for each starting circuit. Half of a chat's bytes are
-/// overhead, so at 35% a full uplink lost over a fifth of its goodput.
+/// The limit on low-rate traffic in a crowd, with `START_BYTES` for each starting circuit. Half of a
+/// chat's bytes are overhead, so at 35% a full uplink lost over a fifth of its goodput.
 const CROWD_LOW_RATE_PERCENT: u64 = 28;
 
 /// A cell waits for about one event loop iteration to be read and for another to be written.
@@ -348,8 +349,10 @@ fn decide_readmission(capacity: &Capacity, usage: &Usage, role: HopRole) -> Resu
         circuits: usage.circuits.remove_lease(TENTH_WEIGHT),
         ..*usage
     };
-    // A refusal costs the client its circuit, which a momentary cause does not justify.
-    if let Some(reason) = find_overload(capacity, usage).filter(|reason| !reason.is_momentary()) {
+    // A refusal costs the client its circuit, which a late event loop does not justify. The low-rate
+    // limit applies at once, because `sustained_interactive_rate` follows new users only after seconds.
+    let overload = find_overload(capacity, usage);
+    if let Some(reason) = overload.filter(|&reason| reason != RefusalReason::EventLoopLag) {
         return Err(reason.into());
     }
     let class = RequestClass::Readmission { role };
@@ -364,14 +367,29 @@ fn decide_readmission(capacity: &Capacity, usage: &Usage, role: HopRole) -> Resu
 /// Returns how many new users' circuits may start within `START_DURATION`, if the node knows its rate.
 /// Bulk has already yielded to the previous ones, so only the increase is limited.
 pub fn compute_start_limit(capacity: &Capacity, usage: &Usage) -> Option<usize> {
+    let uplink_rate = capacity.get_known_rate()?;
+    // On the uplink, the first cells of new circuits wait behind admitted low-rate traffic, and ahead of
+    // bulk. So while those circuits fit, only the downlink's FIFO needs the pace.
+    let line_rate = match !usage.is_crowd && has_room_for_start(usage, uplink_rate) {
+        true => uplink_rate.max(capacity.downlink_rate),
+        false => uplink_rate,
+    };
     let used_rate = usage.load.relayed_rate.max(usage.load.interactive_rate);
-    let utilization = used_rate as f64 / capacity.get_known_rate()? as f64;
+    let utilization = used_rate as f64 / line_rate as f64;
     let share = match usage.is_crowd {
         true => START_INCREASE_SHARE,
         false => START_INCREASE_SHARE / utilization.min(1.0).powi(3),
     };
-    let increase = (capacity.compute_known_flow_count() as f64 * share) as usize;
+    let increase = ((line_rate / UPLINK_RATE_PER_CIRCUIT) as f64 * share) as usize;
     Some(MIN_STARTING_COUNT.max(increase.saturating_add(usage.previous_start_count)))
+}
+
+/// Returns whether the low-rate load stays within its limit on an uplink of `rate`, together with the
+/// starting circuits, which its measurement does not include yet.
+fn has_room_for_start(usage: &Usage, rate: u64) -> bool {
+    let starting_rate = usage.starting_circuits.get_used_count() as u64 * ASSUMED_SESSION_RATE;
+    (usage.load.interactive_rate).max(usage.rate_before_starts + starting_rate)
+        <= rate / 100 * MAX_LOW_RATE_PERCENT
 }
 
 /// Admits a crowd gradually, so that the measured load can stop it. See `journal/crowds.md`.
@@ -386,11 +404,9 @@ fn check_pace(capacity: &Capacity, usage: &Usage, class: RequestClass) -> Result
     let reason = select_pace_reason(capacity, usage, rate);
     let starting_rate = usage.starting_circuits.get_used_count() as u64 * START_BYTES;
     // Outside a burst, the low-rate load must not start one: it would become a crowd, and lock others out.
-    let exceeds_limit =
-        |percent, reserved_rate| usage.load.interactive_rate + reserved_rate > rate / 100 * percent;
     let is_overloaded = match usage.is_crowd {
-        true => exceeds_limit(CROWD_LOW_RATE_PERCENT, starting_rate),
-        false => usage.burst_duration >= START_DURATION && exceeds_limit(BURST_LOW_RATE_PERCENT, 0),
+        true => usage.load.interactive_rate + starting_rate > rate / 100 * CROWD_LOW_RATE_PERCENT,
+        false => usage.burst_duration >= START_DURATION && !has_room_for_start(usage, rate),
     };
     if is_overloaded {
         // A final refusal does not prolong a crowd, or a few clients could keep the lower limit for good.
@@ -466,14 +482,20 @@ pub fn find_overload(capacity: &Capacity, usage: &Usage) -> Option<RefusalReason
     // full uplink dips although their demand has not.
     let divisor = if usage.had_recent_overload { 2 } else { 1 };
     let saturated_rate = capacity.saturated_rate.map(|rate| rate / divisor);
-    let max_rate = (capacity.uplink_rate.into_iter().chain(saturated_rate).min())
+    let rates = [capacity.uplink_rate, saturated_rate];
+    let max_rate = (rates.into_iter().flatten().min())
         .map_or(u64::MAX, |rate| rate / 100 * MAX_LOW_RATE_PERCENT);
     let load = &usage.load;
+    // The builds of a burst of new circuits are no lasting load.
+    let start_count = (usage.starting_circuits.get_used_count() + usage.previous_start_count)
+        .saturating_sub(MIN_STARTING_COUNT);
+    let lasting_rate = (load.interactive_rate.min(load.sustained_interactive_rate))
+        .saturating_sub(start_count as u64 * START_BYTES);
     if usage.descriptors.get_used_count() >= capacity.max_descriptors {
         Some(RefusalReason::Descriptors)
     } else if load.event_loop_lag > MAX_EVENT_LOOP_LAG {
         Some(RefusalReason::EventLoopLag)
-    } else if load.interactive_rate.min(load.sustained_interactive_rate) > max_rate {
+    } else if lasting_rate > max_rate {
         Some(RefusalReason::InteractiveLoad)
     } else if load.interactive_rate > max_rate {
         Some(RefusalReason::InteractiveBurst)

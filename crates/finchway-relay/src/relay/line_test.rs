@@ -27,13 +27,14 @@ impl RelayState {
         if !self.uplink.is_tested() {
             self.test_line().await;
         }
-        if self.uplink.is_tested() {
-            self.server.admission.record_line_test();
-        }
+        let is_tested = self.uplink.is_tested();
         self.uplink.start_serving();
         let mut latest_save: Option<(LineRates, Instant)> = None;
         loop {
             let rates = self.uplink.get_rates();
+            if is_tested {
+                self.server.admission.record_line_test(rates);
+            }
             let is_saved = latest_save.is_some_and(|(saved, saved_at)| {
                 are_similar(saved.uplink, rates.uplink)
                     && are_similar(saved.downlink, rates.downlink)

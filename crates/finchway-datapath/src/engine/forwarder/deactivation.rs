@@ -7,7 +7,11 @@
 //! Each node applies a deactivation in its next maintenance period. Streams that return at once
 //! therefore keep their slots, and a client can make a guard send at most one such frame a second.
 
-use finchway_protocol::{extension::Extension, frame::Frame, reason::TeardownReason};
+use finchway_protocol::{
+    extension::Extension,
+    frame::Frame,
+    reason::{RefusalReason, TeardownReason},
+};
 
 use super::Forwarder;
 use crate::{
@@ -91,10 +95,17 @@ impl Forwarder {
         }
     }
 
-    /// At a far end: returns whether the circuit has a slot for a new stream, or gets one.
-    pub fn admit_new_stream(&mut self, key: ChannelKey, context: &mut Context) -> bool {
+    /// At a far end: fails unless the circuit has a slot for a new stream, or gets one.
+    pub fn admit_new_stream(
+        &mut self,
+        key: ChannelKey,
+        context: &mut Context,
+    ) -> Result<(), RefusalReason> {
         let channel = &mut self.channels[key];
-        !channel.needs_readmission() || try_readmit(channel, context)
+        match channel.needs_readmission() {
+            true => try_readmit(channel, context),
+            false => Ok(()),
+        }
     }
 
     /// Returns false if the node has no room for a new user, and has torn the circuit down.
@@ -104,7 +115,7 @@ impl Forwarder {
         links: &mut Links,
         context: &mut Context,
     ) -> bool {
-        let is_admitted = try_readmit(&mut self.channels[key], context);
+        let is_admitted = try_readmit(&mut self.channels[key], context).is_ok();
         if !is_admitted {
             self.tear_down_circuit(key, TeardownReason::ActivationRefused, links, context);
         }
@@ -112,10 +123,8 @@ impl Forwarder {
     }
 }
 
-fn try_readmit(channel: &mut Channel, context: &mut Context) -> bool {
-    (channel.readmit_permit())
-        .inspect_err(|&reason| context.count_refusal(reason))
-        .is_ok()
+fn try_readmit(channel: &mut Channel, context: &mut Context) -> Result<(), RefusalReason> {
+    (channel.readmit_permit()).inspect_err(|&reason| context.count_refusal(reason))
 }
 
 /// Returns whether `channel` is to be deactivated, or `None` at a relay that forwards its circuit.

@@ -134,15 +134,19 @@ impl Sessions {
         let key = self
             .insert_stream(stream, forwarder, context)
             .expect("the stream has no socket to register");
-        let has_slot = forwarder.admit_new_stream(channel, context);
+        let admission = forwarder.admit_new_stream(channel, context);
         let result = self.confirm_attachment(key, channel, open, forwarder, context);
-        if !has_slot
+        if admission.is_err()
             || result.is_err()
             || forwarder
                 .get_multiplexer(channel)
                 .is_some_and(|end| end.is_released())
         {
-            self.reject_stream(key, ResetReason::Overloaded, forwarder, context);
+            let reason = match admission {
+                Err(refusal) if refusal.is_momentary() => ResetReason::Busy,
+                _ => ResetReason::Overloaded,
+            };
+            self.reject_stream(key, reason, forwarder, context);
             return result;
         }
         context.report_circuit(

@@ -28,6 +28,7 @@ impl Node {
                 saturated_rate: None,
                 proven_rate: None,
                 is_tested: false,
+                downlink_rate: 0,
                 max_circuits: None,
                 max_descriptors: 20_000,
                 max_queue_memory: 512 << 20,
@@ -195,6 +196,54 @@ fn a_loaded_node_paces_only_new_users() {
     let decide =
         |role| decide_admission(&node.capacity, &usage, RequestClass::Readmission { role });
     assert!(decide(HopRole::Middle).is_err() && decide(HopRole::Exit).is_ok());
+}
+
+#[test]
+fn a_full_uplink_beside_a_fast_downlink_admits_a_burst_as_far_as_it_fits() {
+    for (low_rate_percent, expected_count) in [(0, 500), (50, 144), (69, 20)] {
+        let mut node = create_loaded_node(100);
+        node.capacity.downlink_rate = 10_000 * UPLINK_RATE_PER_CIRCUIT;
+        node.set_interactive_rate(10 * low_rate_percent * UPLINK_RATE_PER_CIRCUIT);
+        let new_user = create_circuit_class(Normal, HopRole::Middle);
+        assert_eq!(count_admissions(&mut node, new_user), expected_count);
+    }
+}
+
+#[test]
+fn a_burst_is_served_beside_the_low_rate_share_of_one_client() {
+    let mut node = create_loaded_node(100);
+    node.set_interactive_rate(550 * UPLINK_RATE_PER_CIRCUIT);
+    let (new_user, mut waiting_count) = (create_circuit_class(Normal, HopRole::Middle), 100);
+    for _ in 0..16 {
+        while waiting_count > 0 && node.find_refusal(new_user).is_none() {
+            waiting_count -= 1;
+        }
+        node.now += MAX_BURST_DURATION / 16;
+    }
+    assert_eq!(waiting_count, 0);
+}
+
+#[test]
+fn the_builds_of_a_burst_cause_no_final_refusal() {
+    let mut node = create_loaded_node(0);
+    count_admissions(&mut node, create_circuit_class(Normal, HopRole::Middle));
+    node.set_interactive_rate(800 * UPLINK_RATE_PER_CIRCUIT);
+    assert_eq!(node.find_circuit_refusal(Normal), Some(InteractiveBurst));
+    node.now += 3 * START_DURATION;
+    assert_eq!(node.find_circuit_refusal(Normal), Some(InteractiveLoad));
+}
+
+#[test]
+fn a_spare_is_not_readmitted_beyond_the_low_rate_limit() {
+    let mut node = create_loaded_node(0);
+    node.load.interactive_rate = 800 * UPLINK_RATE_PER_CIRCUIT;
+    node.add_leases(|ledger| &ledger.circuits, 1);
+    let usage = node.ledger.get_usage(node.load, None, node.now);
+    let class = RequestClass::Readmission {
+        role: HopRole::Guard,
+    };
+    let decision = decide_admission(&node.capacity, &usage, class);
+    assert_eq!(decision, Err(InteractiveBurst.into()));
 }
 
 #[test]
@@ -461,6 +510,16 @@ fn full_uplink_keeps_refusing_through_a_dip_of_its_low_rate_share() {
         node.now = start + Duration::from_secs(seconds);
         let reason = node.find_circuit_refusal(Normal);
         assert_eq!(reason.is_some(), is_refused, "{percent}% at {seconds} s");
+    }
+}
+
+#[test]
+fn uplink_of_a_known_capacity_admits_new_users_as_soon_as_an_excess_has_ended() {
+    let mut node = Node::new();
+    (node.capacity.uplink_rate, node.capacity.saturated_rate) = (Some(100_000), Some(100_000));
+    for (rate, expected) in [(90_000, Some(InteractiveLoad)), (55_000, None)] {
+        node.set_interactive_rate(rate);
+        assert_eq!(node.find_circuit_refusal(Normal), expected);
     }
 }
 
