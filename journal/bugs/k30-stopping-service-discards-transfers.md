@@ -46,7 +46,8 @@ A probe could tell a dead circuit from an idle stream sooner. We did not send on
 An independent model's test of the last repair dropped the visitor's packets for 1.5 s. A closed message of 3 kB was then lost at a SIGTERM in 3 of 3 runs, as in 0.4.0.
 
 **Fix.** We send the probe after all, but one for each circuit, which a client's limit covers (`request_shutdown_receipt`). One for each stream would not do: their timers run at different times, so they would not share a cell.
-A stream's 0.5 s and 5 s start only with that receipt, or with the receipt for its latest move. The 0.5 s stay, because a visitor that was paused reads its sockets only after it has answered.
+A stream's 5 s start only with that receipt, or with the receipt for its latest move. A visitor that was paused reads its sockets only after it has answered, so the reset waits as long again as the receipt took, up to 0.5 s.
+Our first version waited the full 0.5 s after it. That later stop made a visitor of 0.4 lose 20, 21 and 46 of 80 requests at a [restart](k40-restarted-service-resets-request.md), against 13. It now loses 17, 18 and 35, against 10, 10 and 16 (a debug against a release build, on an overloaded host).
 If the circuit is torn down instead, the stream waits for its resume as before.
 
 | Stop, and the visitor's stall | Before | After |
@@ -54,6 +55,6 @@ If the circuit is torn down instead, the stream waits for its resume as before.
 | A service, 1.5 s | 0 of 3 complete | 3 of 3 |
 | An exit, 1.5 s and 8 s | Not measured | Complete, one run each. It does not use this rule: all streams continue for `shutdown_timeout`, as at an endpoint |
 
-**Cost.** A stop takes one more round trip, and up to 25 s if a visitor does not answer. A message that is written after the receipt can still cross the reset, as over TCP.
+**Cost.** With 15 ms per link, the resets of a stop come about 0.07 s later. It takes up to 25 s if a visitor does not answer. A message that is written after the receipt can still cross the reset, as over TCP.
 
 **Test.** `small_messages_of_a_stalled_visitor_outlast_a_stop`, which fails without the fix.

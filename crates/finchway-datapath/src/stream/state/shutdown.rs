@@ -11,7 +11,7 @@ use crate::stream::ending::{EndingEvent, PeerState};
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A far end resets a stream without an upload once its client has sent a receipt, and its input has
-/// then paused for this long. An upload may only wait for credit, so it gets [`FLUSH_TIMEOUT`].
+/// paused for this long. An upload may only wait for credit, so it gets [`FLUSH_TIMEOUT`].
 const INPUT_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_UPLOAD_BYTES: u64 = 16 << 10;
 
@@ -35,6 +35,10 @@ pub(super) struct Shutdown {
     deadline_offsets: Offsets,
     /// The latest time at which input may have been on its way, and the received offset then.
     last_input: (Instant, u64),
+    start_time: Instant,
+    /// A client that was paused reads its sockets only after its receipt. So input may follow that by
+    /// as long as it took, up to [`INPUT_IDLE_TIMEOUT`].
+    receipt_margin_end: Instant,
 }
 
 impl StreamState {
@@ -49,6 +53,8 @@ impl StreamState {
                 start_offsets: offsets,
                 deadline_offsets: offsets,
                 last_input: (now, offsets.received),
+                start_time: now,
+                receipt_margin_end: now,
             }));
         }
     }
@@ -71,7 +77,6 @@ impl StreamState {
             && self.needs_circuit()
             && !self.is_draining()
             && !(is_far_end && (self.is_expendable(now) || self.get_pending_reset().is_some()));
-        let waits_for_peer = waits_for_circuit || awaits_receipt;
         let holds_accepted_data = is_far_end && self.holds_accepted_data();
         let is_output_flushed = self.is_output_flushed();
         let has_backlog =
@@ -84,16 +89,25 @@ impl StreamState {
             || (has_backlog
                 && offsets.acknowledged >= previous.acknowledged + PROGRESS_BYTES
                 && offsets.acknowledged < start.acknowledged + MAX_HIDDEN_REPLY_BYTES);
-        if waits_for_peer || holds_accepted_data || (is_far_end && has_progress) {
+        if waits_for_circuit
+            || awaits_receipt
+            || holds_accepted_data
+            || (is_far_end && has_progress)
+        {
             (shutdown.deadline, shutdown.deadline_offsets) = (now + FLUSH_TIMEOUT, offsets);
         }
-        if waits_for_peer || !is_output_flushed || offsets.received > shutdown.last_input.1 {
+        if waits_for_circuit || !is_output_flushed || offsets.received > shutdown.last_input.1 {
             shutdown.last_input = (now, offsets.received);
+        }
+        if awaits_receipt {
+            shutdown.receipt_margin_end = now + INPUT_IDLE_TIMEOUT.min(now - shutdown.start_time);
         }
         let is_expired = now >= shutdown.deadline;
         let may_be_upload = !self.receiver.is_ended()
             && (offsets.received > start.received || offsets.received >= MIN_UPLOAD_BYTES);
-        let is_input_idle = !may_be_upload && now - shutdown.last_input.0 >= INPUT_IDLE_TIMEOUT;
+        let is_input_idle = !may_be_upload
+            && now - shutdown.last_input.0 >= INPUT_IDLE_TIMEOUT
+            && now > shutdown.receipt_margin_end;
         let is_output_complete = is_output_flushed && (!is_far_end || is_input_idle);
 
         // The client has its end of file, which `ConnectionReset` would turn into an abort.
