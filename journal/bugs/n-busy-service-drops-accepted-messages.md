@@ -15,7 +15,24 @@ A control message would have come a round trip after the join, and so after the 
 
 **Figures.** No accepted message is lost in either test (one run each).
 
-**Cost.** The gateway sees two more bytes in a busy service's reply. A visitor of 0.4 does not offer the extension, and still replies early at a full or stopping service.
+**Cost.** The gateway sees two more bytes in a busy service's reply.
 A request that crosses the [announcement of a stop](k40-restarted-service-resets-request.md) for good gets its reset after 30 s.
 
 **Test.** `stopping_service_gets_no_success_reply_for_any_visitor`.
+
+## Visitors of 0.4
+
+They do not offer the extension, and reply with success at any join. So a busy service now leaves their joins unanswered, unless one of its streams waits for a resume: a join does not say whether it brings one.
+
+| A visitor of 0.4.0, one run each | Before | After |
+|---|---|---|
+| Accepted messages lost at a full service | 10 of 10 | None; 10 error replies |
+| The same during a stop of 27 s | 22 of 23 | 0 of 2; 26 error replies |
+| Longest stall of 100 sessions after a gateway's kill | 3.6 s | 3.8 s |
+
+**Still open.** Such a visitor loses a request on a circuit that it already has, and while any stream of the service is detached. The service cannot hold back that reply, which involves no message.
+No test shows it, since today's client without the extension still follows the announcement of a stop.
+
+**Cost.** At a busy service, such a visitor builds no standby, so a stream without one moves only after the service has seen the teardown.
+
+**Test.** `stopping_service_gets_no_success_reply_for_a_visitor_without_the_busy_extension`, which fails without the fix.

@@ -7,11 +7,15 @@ use std::{
     time::Duration,
 };
 
-use finchway_protocol::stream::RESUME_WINDOW;
+use finchway_client::ClientCore;
+use finchway_protocol::{extension::Extension, stream::RESUME_WINDOW};
+use finchway_proxy::Proxy;
+use finchway_storage::DataDirectory;
 use finchway_testnet::up::ManifestEntry;
 use rustix::process::Signal;
 
 use crate::{
+    library::create_client_settings,
     service_commands::{
         Session, create_node_command, list_services, start_network, wait_until_published,
     },
@@ -166,6 +170,42 @@ fn stopping_service_gets_no_success_reply_for_any_visitor() {
     wait_until("the visitor with a circuit has learned of the stop", || {
         try_open_stream(visitor, &destination).is_none()
     });
+}
+
+#[test]
+fn stopping_service_gets_no_success_reply_for_a_visitor_without_the_busy_extension() {
+    let (testnet, (server, connections)) = (start_network(), start_accepting_server());
+    let host = &testnet.manifest.clients[1];
+    let (session, destination) = serve_publicly(host, "site", server);
+    let mut settings = create_client_settings(&testnet);
+    let extensions = settings.data_path.extensions.iter();
+    settings.data_path.extensions = extensions.filter(|item| *item != Extension::Busy).collect();
+    let data_directory = DataDirectory::open(testnet.directory.path().join("old")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let proxy = runtime.block_on(async {
+        let visitor = ClientCore::start(&settings, data_directory.into()).unwrap();
+        visitor.wait_until_ready().await;
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        Proxy::start(visitor, vec![listener]).unwrap()
+    });
+    let mut upload = testnet.open_stream(&destination);
+    let upload_server = connections.recv_timeout(TIMEOUT).unwrap();
+    thread::spawn(move || upload.write_all(&PAYLOAD));
+    upload_server.peek(&mut [0]).unwrap();
+    drop(session);
+    wait_until("the service stops", || list_services(host).is_empty());
+
+    let mut stream = TcpStream::connect(proxy.get_addresses()[0]).unwrap();
+    write!(stream, "CONNECT {destination} HTTP/1.1\r\n\r\n").unwrap();
+    // The error reply takes 30 s. A shorter wait only makes the test weaker.
+    stream
+        .set_read_timeout(Some(Duration::from_secs(3)))
+        .unwrap();
+    assert!(
+        !read_http_head(&stream)
+            .unwrap_or_default()
+            .contains(" 200 ")
+    );
 }
 
 #[test]

@@ -164,6 +164,13 @@ impl Listeners {
             ) else {
                 continue;
             };
+            // A client without the extension reports success at the join, and its request would be lost.
+            if is_busy
+                && !keys.extensions.contains(Extension::Busy)
+                && !self.state.streams.has_detached_stream()
+            {
+                continue;
+            }
             let transcript_hash = keys.transcript_hash;
             circuit.send_message(ControlMessage::Accept(reply));
             circuit.become_far_end(keys, self.state.token_scope);

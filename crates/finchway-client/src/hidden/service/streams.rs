@@ -57,6 +57,11 @@ impl StreamRegistry {
         self.0.lock().len()
     }
 
+    /// Returns whether a stream waits for its resume, which any new circuit may bring.
+    pub fn has_detached_stream(&self) -> bool {
+        (self.0.lock().iter()).any(|(_, stream)| stream.detached_since.is_some())
+    }
+
     /// Includes the circuits that streams have just lost, since their resumes will need as many.
     pub fn list_used_circuits(&self) -> HashSet<Address> {
         self.list_circuits_without(None)
