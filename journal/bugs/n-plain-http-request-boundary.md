@@ -21,5 +21,8 @@ in 3 of 20 runs, since the proxy can read that whole upload before the response.
 
 **After.** 0 of 40 fail, and none is misrouted.
 
-**Cost.** One new local connection after each early response, on which an application must repeat what it had pipelined. One that ignores `Connection: close` and also omits its body
-still sends its next request as that body: nothing tells the two apart.
+**Cost.** One new local connection after each early response, on which an application must repeat what it had pipelined.
+
+**An application that ignores the close** and omits its body still sent its next request as that body. We had thought that nothing tells the two apart, but time and form together do:
+the first bytes of the body come after the response, and are a request line with an absolute `http://` URL. Both connections are now reset then (`next_request_does_not_pass_as_an_omitted_body`, which fails without the fix).
+Dropping every late body would cut the uploads of servers that answer first. A real body of that form and timing gets a reset too. A request after a *part* of a body, or whose first line comes in pieces, still passes.

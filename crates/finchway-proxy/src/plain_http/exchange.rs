@@ -16,7 +16,7 @@ use tokio::{
 use super::{
     body::{BodyScanner, Framing},
     connection::Connection,
-    head::{RequestHead, Reuse, read_head},
+    head::{RequestHead, Reuse, is_proxy_request, read_head},
 };
 use crate::request::Departure;
 
@@ -122,8 +122,17 @@ async fn forward_request(
     progress: &Progress,
 ) -> io::Result<()> {
     let (mut head, mut body) = (&request.bytes[..], BodyScanner::new(request.framing));
+    let mut has_body_started = false;
     let is_complete = loop {
+        // The application has omitted its body after the response, and has ignored the close.
+        if !has_body_started && progress.is_close_announced.load(Relaxed) && is_proxy_request(input)
+        {
+            return Err(io::Error::other(
+                "another request has come instead of the body",
+            ));
+        }
         let length = body.scan_bytes(input);
+        has_body_started |= length > 0;
         let is_received = matches!(body.is_complete(), Ok(true));
         progress.is_request_received.store(is_received, Relaxed);
         // A server that has failed may have responded first. The download finds out.

@@ -432,6 +432,23 @@ fn response_announces_a_close_if_the_end_of_its_request_is_uncertain() {
 }
 
 #[test]
+fn next_request_does_not_pass_as_an_omitted_body() {
+    let testnet = Testnet::start_minimal();
+    let next_request = "GET http://other.test/ HTTP/1.1\r\nCookie: secret\r\n\r\n";
+    let late_body = "x".repeat(next_request.len());
+    for (bytes, expected, expected_end) in [
+        (next_request, "", Err(ErrorKind::ConnectionReset)),
+        (&late_body, &late_body, Ok(())),
+    ] {
+        let mut exchange = start_exchange(&testnet, &format_put(bytes.len()));
+        write_response(&exchange.server, 0, b"");
+        read_http_head(&exchange.application).unwrap();
+        exchange.application.write_all(bytes.as_bytes()).unwrap();
+        assert_receives(&exchange.server, expected.as_bytes(), expected_end);
+    }
+}
+
+#[test]
 fn next_request_does_not_pass_as_trailers() {
     let testnet = Testnet::start_minimal();
     let request = "PUT http://SERVER/ HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n";
