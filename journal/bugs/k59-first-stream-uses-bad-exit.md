@@ -12,6 +12,7 @@
 - No event told a running pool that its lists had aged, since nothing changes during a suspend. The driver now asks before each batch of events.
 - Holding the stream was not enough. The first version of the test still saw the bad exit: a new view retired the group, but left the waiting stream in it, because until now a stream had never waited beside a finished circuit.
 - Waiting for the end of the *round* was a regression, which an independent model's test of this fix found. With one authority down, a round asks the second guard for the missing list, and with that guard silent, every first stream waited the whole 10 s instead of 0.1 s. The first server's answer now ends the wait (`one_guard_ends_the_catch_up_while_the_round_waits_for_a_silent_one`).
+- Ending it at *any* answer let a guard with lists of three hours ago decide, although the other guard had current ones. The first answer now counts only with a current majority (`guard_with_old_lists_does_not_end_the_catch_up_before_the_next_is_asked`, which fails without that). If the authorities are down and the second guard is silent, the first stream waits the 10 s again.
 
 **Test.** `first_stream_uses_no_exit_that_the_pending_lists_withdraw`, `wait_for_lists_times_out_once_for_each_online_period` and `failed_round_leaves_old_lists_outdated_and_a_guard_without_newer_ones_does_not` fail without the fix. The cases now give 0 of 20 and 0 of 6.
 

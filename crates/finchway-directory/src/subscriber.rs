@@ -198,7 +198,7 @@ impl Subscriber {
     /// Returns whether the next download may change the view by more than a regular update does: after a
     /// start, a suspend or an outage. [`Self::watch_view`] reports each download that can end this.
     ///
-    /// One server's answer suffices, since the rest of its round may wait long for others that are down.
+    /// One server's current lists suffice, since the rest of its round may wait long for others that are down.
     pub fn is_outdated(&self) -> bool {
         !self.state.is_recent(&self.state.answer_time)
             && (!self.is_current() || self.state.has_missed_updates())

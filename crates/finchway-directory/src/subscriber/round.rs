@@ -129,8 +129,11 @@ impl<'a> Rounds<'a> {
                     },
                 )) => {
                     answer_count += 1;
-                    self.state.record_answer();
                     self.record_server_time(clock_offset_seconds, is_authority(&server));
+                    // The next server may have the lists that this one lacks.
+                    if answer_count > 1 || self.has_current_majority() {
+                        self.state.record_answer();
+                    }
                     if is_authority(&server)
                         || store.is_credible_cache_offset(clock_offset_seconds)
                         || self.state.lacks_clock_source()

@@ -382,6 +382,31 @@ async fn one_guard_ends_the_catch_up_while_the_round_waits_for_a_silent_one() {
     assert!(!client.is_current(), "the round has ended");
 }
 
+#[tokio::test]
+async fn guard_with_old_lists_does_not_end_the_catch_up_before_the_next_is_asked() {
+    let (network, now) = (Network::new(3, 3), get_unix_time());
+    let hosts = &network.relay_hosts;
+    let _guard = serve_fixed_lists(
+        &hosts[0],
+        network.sign_lists(1, now - 3 * HOUR_SECONDS),
+        now,
+    )
+    .await;
+    let slow_guard = tokio::net::TcpListener::bind(hosts[1].address)
+        .await
+        .unwrap();
+    let client = start_client(&network, &network.sign_lists(0, now - 4 * HOUR_SECONDS));
+    client.prefer_caches(Vec::from_iter(
+        hosts[..2].iter().map(|host| host.key.get_identity()),
+    ));
+    wait_until("the first guard has answered", || {
+        client.get_view().get_relay_count() == 4
+    })
+    .await;
+    let _connection = slow_guard.accept().await.unwrap();
+    assert!(client.is_outdated());
+}
+
 /// An offline client would otherwise reach a reserve whenever its line returns during such an attempt.
 #[tokio::test]
 async fn failing_rounds_do_not_repeat_the_probe_of_a_reserve() {
