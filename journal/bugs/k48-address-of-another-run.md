@@ -11,6 +11,8 @@
 **What remains.** A run that has looked up *n* names still matches a saved address with a probability of *n* in 131,070. No rule within a run can exclude that, since every run may use the whole range.
 A counter that all runs share would postpone it, but programs tell their addresses to servers, as in FTP or WebRTC, and a counter would link the runs.
 A larger range such as 240.0.0.0/4 would break the documented one.
+A file of the addresses that earlier runs have used would avoid both. But it is full after 131,070 names, and would then have to forget, so it too only postpones a match. It would also leave a count of the user's names on the disk, and put a write before each answer. It was not built.
+`no_address_of_a_long_run_is_assigned_in_another` shows the rest, and is expected to fail.
 
 **Test.** `addresses_of_one_run_are_unassigned_in_another`. The old order matches 100 of 100.
 

@@ -11,6 +11,12 @@ One authority's word does not count, since it could then make every exit reject 
 **Test.** `exit_protects_the_address_from_which_the_authorities_see_it` fails without the fix.
 
 **Still open.** If the router keeps the old address for existing links, the exit stays reachable until it asks an authority for its address, which it does six times per update interval.
-No packet tells it sooner.
+No packet tells it sooner (`exit_protects_the_new_address_of_its_router_before_an_authority_reports_it`, expected to fail). These options were weighed, and none was built:
+
+| Option | Why not |
+|---|---|
+| Ask an authority before each new destination | It adds a round trip to most opens, and shows the authorities when each exit opens streams |
+| Reject a public address that answers a SYN with a TTL of 1 | Every address does behind a NAT in user space, and the router does not behind a container's bridge |
+| Ask the router, by NAT-PMP or UPnP | Many do not answer. It would be a new protocol |
 
 **Cost.** One lock for each open.

@@ -283,6 +283,21 @@ mod tests {
         }
     }
 
+    /// Each run may use the whole range. See `journal/bugs/k48-address-of-another-run.md`.
+    #[test]
+    #[should_panic(expected = "an address stands for another name")]
+    fn no_address_of_a_long_run_is_assigned_in_another() {
+        let [mut first_table, mut second_table] = [(); 2].map(|()| NameTable::default());
+        for index in 0..5000 {
+            first_table.assign_addresses(format!("first{index}.test"));
+            let (address, _) = second_table
+                .assign_addresses(format!("second{index}.test"))
+                .unwrap();
+            let host = first_table.find_host(address.into());
+            assert_eq!(host, None, "an address stands for another name");
+        }
+    }
+
     #[test]
     fn addresses_of_one_run_are_unassigned_in_another() {
         let look_up_names = |domain| {

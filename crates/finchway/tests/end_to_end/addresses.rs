@@ -7,6 +7,8 @@ use std::{
     thread,
 };
 
+use rustix::process::Signal;
+
 use crate::support::*;
 
 /// Restarts a relay of a minimal network, and asserts that paths then use `expected_address`.
@@ -214,27 +216,52 @@ fn wildcard_relay_is_listed_at_its_ipv4_address_again_after_an_outage_of_ipv4() 
     });
 }
 
-/// The lists name another address here, as they do for a while after that of a NAT router has changed.
-#[test]
-fn exit_protects_the_address_from_which_the_authorities_see_it() {
-    run_in_namespaces(|| {
-        let testnet = Testnet::start_minimal();
-        let port = testnet.get_node("authority0").address.unwrap().port();
-        run_script(&format!(
+/// Returns once the authority has seen the exit at 44.9.0.1, and the exit protects that address. The
+/// lists name another, as they do for a while after that of a NAT router has changed.
+fn start_exit_behind_router(testnet: &Testnet) -> BackgroundProcess {
+    let port = testnet.get_node("authority0").address.unwrap().port();
+    run_script(&format!(
             "ip route add default dev lo
             nft 'add table ip router; add chain ip router output {{ type nat hook postrouting priority 100; }}'
             nft add rule ip router output tcp dport {port} snat to 44.9.0.1
             nft 'add chain ip router filter {{ type filter hook output priority 0; }}'
             nft add rule ip router filter tcp dport 80 reject with tcp reset"
         ));
-        let exit = testnet.get_node("exit0");
-        edit_config(exit, "exit_policy = ['accept *:*']");
-        let _exit = restart_relay(exit);
-        for (host, expected) in [("44.9.0.2", "refused"), ("44.9.0.1", "exit policy")] {
-            wait_until(&format!("the error for {host} says {expected}"), || {
-                let output = testnet.create_connect_command(host, 80).output().unwrap();
-                String::from_utf8_lossy(&output.stderr).contains(expected)
-            });
-        }
+    let exit = testnet.get_node("exit0");
+    edit_config(exit, "exit_policy = ['accept *:*']");
+    let process = restart_relay(exit);
+    for (host, expected) in [("44.9.0.2", "refused"), ("44.9.0.1", "exit policy")] {
+        wait_until(&format!("the error for {host} says {expected}"), || {
+            let output = testnet.create_connect_command(host, 80).output().unwrap();
+            String::from_utf8_lossy(&output.stderr).contains(expected)
+        });
+    }
+    process
+}
+
+#[test]
+fn exit_protects_the_address_from_which_the_authorities_see_it() {
+    run_in_namespaces(|| drop(start_exit_behind_router(&Testnet::start_minimal())));
+}
+
+/// The paused authority stands for the time until the exit's next query.
+#[test]
+#[should_panic(expected = "the exit has connected to its router")]
+fn exit_protects_the_new_address_of_its_router_before_an_authority_reports_it() {
+    expect_panic_in_namespaces("the exit has connected to its router", || {
+        let testnet = Testnet::start_minimal();
+        let _exit = start_exit_behind_router(&testnet);
+        let authority = testnet.get_node("authority0");
+        send_signal(authority.pid, Signal::STOP);
+        let port = authority.address.unwrap().port();
+        run_script(&format!(
+            "nft insert rule ip router output tcp dport {port} snat to 44.9.0.3"
+        ));
+        let error = testnet.create_connect_command("44.9.0.3", 80).read_error(1);
+        send_signal(authority.pid, Signal::CONT);
+        assert!(
+            !error.contains("refused"),
+            "the exit has connected to its router"
+        );
     });
 }
