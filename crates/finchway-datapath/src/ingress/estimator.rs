@@ -36,7 +36,10 @@ const MAX_QUIET_DURATION: f64 = 15.0;
 const DIP_FRACTION: f64 = 0.9;
 pub(super) const PEAK_WINDOW: Duration = Duration::from_secs(15);
 
-/// Up to the end of a dip, a limit that the input does not follow rises by this fraction per second. A faster
+/// The highest measured rate is remembered for one to two of these. Below it, no probe is very slow.
+const MAX_RATE_WINDOW: Duration = Duration::from_secs(600);
+
+/// Up to [`DIP_FRACTION`] of that rate or the peak rate, a limit that the input does not follow rises by this fraction per second. A faster
 /// rise would overshoot a line that stays slow. See `journal/rising-limits.md`.
 const DIP_GROWTH: f64 = 0.1;
 
@@ -51,6 +54,8 @@ pub(super) struct Estimator {
     assumed_capacity: f64,
     /// The highest sustained rate of the last one to two [`PEAK_WINDOW`]s.
     peak_rate: WindowedMinimum<Reverse<f64>>,
+    /// The highest rate that a queue or a test has shown in the last one to two [`MAX_RATE_WINDOW`]s.
+    max_rate: WindowedMinimum<Reverse<f64>>,
     /// A relay can forward no more, so a higher limit is probed slowly.
     pub uplink_capacity: f64,
     /// Each leaves about a cell per second of its share unused.
@@ -76,6 +81,7 @@ impl Estimator {
             capacity: capacity.max(INITIAL_RATE / 2.0),
             assumed_capacity: 0.0,
             peak_rate: WindowedMinimum::new(PEAK_WINDOW, now),
+            max_rate: WindowedMinimum::new(MAX_RATE_WINDOW, now),
             uplink_capacity: f64::INFINITY,
             source_count: 0,
             is_limiting: false,
@@ -144,6 +150,7 @@ impl Estimator {
     /// Continues from the result of a test. A lower bound replaces only a lower capacity.
     pub fn assume_rate(&mut self, tested: TestedRate) {
         let rate = tested.rate as f64;
+        self.max_rate.record_sample(Reverse(rate), self.updated_at);
         if tested.is_saturated {
             let probe = RateProbe::from_test(rate);
             (self.capacity, self.limit, self.probe) =
@@ -268,15 +275,20 @@ impl Estimator {
     fn probe_limit(&mut self, probe: RateProbe, rate: f64, elapsed: f64) {
         let dip_rate = self.compute_dip_rate();
         let is_in_dip = self.capacity < dip_rate;
-        let time_constant =
+        let Reverse(max_rate) =
+            (self.max_rate).record_sample(Reverse(probe.get_capacity()), self.updated_at);
+        let mut time_constant =
             probe.compute_time_constant(self.capacity, self.is_rise_useful(), is_in_dip);
+        if self.capacity < max_rate / MAX_PROBE_GAIN {
+            time_constant = time_constant.min(MAX_TIME_CONSTANT);
+        }
         let used_rate = if self.is_limiting {
             rate.max(self.limit)
         } else {
             rate + self.source_count as f64 * CELL_BYTES
         };
         let mut slope = probe.compute_slope(self.limit, used_rate, time_constant);
-        if slope < 0.0 && self.limit < dip_rate {
+        if slope < 0.0 && self.limit < dip_rate.max(DIP_FRACTION * max_rate) {
             slope = DIP_GROWTH * self.limit;
         }
         self.quiet_duration += elapsed / time_constant;
@@ -360,6 +372,32 @@ mod tests {
             let seconds = measure_rise(estimator, probe, 0.7);
             assert!(seconds.is_some_and(|seconds| seconds < 25.0), "{seconds:?}");
         }
+    }
+
+    /// Returns an estimator whose line was tested at 2.5 MB/s, and has been idle for an hour.
+    fn create_tested_estimator() -> Estimator {
+        let mut estimator = Estimator::new(0.0, Instant::now());
+        estimator.assume_rate(TestedRate {
+            rate: 2_500_000,
+            is_saturated: true,
+        });
+        for _ in 0..60 {
+            estimator.update_limit(0.0, None, estimator.updated_at + Duration::from_secs(60));
+        }
+        estimator
+    }
+
+    #[test]
+    fn a_partly_used_limit_returns_to_a_tested_rate_that_traffic_has_not_reached() {
+        let seconds = measure_rise(create_tested_estimator(), RateProbe::new(200e3), 0.83);
+        assert!(seconds.is_some_and(|seconds| seconds < 25.0), "{seconds:?}");
+    }
+
+    #[test]
+    fn a_harmful_queue_defers_no_probe_for_long_after_the_peak_rate_has_expired() {
+        let probe = RateProbe::new(200e3).restart_probe(200e3, 200e3, 0.3);
+        let seconds = measure_rise(create_tested_estimator(), probe, 1.0);
+        assert!(seconds.is_some_and(|seconds| seconds < 9.0), "{seconds:?}");
     }
 
     #[test]
