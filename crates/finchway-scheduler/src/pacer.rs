@@ -17,9 +17,12 @@ const IDLE_DEPTH: Duration = Duration::from_millis(1);
 const MIN_WORKER_RATE: f64 = 60_000_000.0;
 /// One large cell. It exceeds a segment, so the peer acknowledges it without delay.
 pub(crate) const MIN_BATCH_BYTES: usize = 2048;
-/// Urgent writes may run ahead of the rate by the bucket's depth plus these bytes. More would only
-/// move a surge from the ordered queues into the uplink's FIFO.
-const OVERDRAFT_BYTES: f64 = 16.0 * 1024.0;
+/// Urgent writes may run ahead of the rate by the bucket's depth plus this time of the line, within these
+/// bounds. More would only move a surge from the ordered queues into the uplink's FIFO: at 2 Mbit/s, the
+/// maximum added 56 to 92 ms to chat.
+const OVERDRAFT_DURATION: Duration = Duration::from_millis(13);
+const MIN_OVERDRAFT_BYTES: f64 = 3000.0;
+const MAX_OVERDRAFT_BYTES: f64 = 16.0 * 1024.0;
 /// A shaper passes shorter bursts at any rate, so they must not raise the estimate.
 const MIN_LIMITED_DURATION: Duration = Duration::from_millis(10);
 /// Low-rate flows and the floor keep this share of the highest estimate of one to two such windows.
@@ -34,6 +37,7 @@ pub struct Pacer {
     /// Lets urgent writes pass an empty `bucket`. It is charged with all traffic too.
     urgent_bucket: TokenBucket,
     max_estimate: WindowedMinimum<Reverse<u64>>,
+    overdraft_bytes: f64,
     /// Unpaced traffic that later writes still have to pay for.
     deferred_bytes: f64,
     charged_bytes: u64,
@@ -49,6 +53,7 @@ impl Pacer {
             bucket: TokenBucket::new(rate as f64, compute_depth(rate as f64), now),
             urgent_bucket: TokenBucket::new(0.0, 0.0, now),
             max_estimate: WindowedMinimum::new(ESTIMATE_WINDOW, now),
+            overdraft_bytes: MAX_OVERDRAFT_BYTES,
             deferred_bytes: 0.0,
             charged_bytes: 0,
             idle_at: now,
@@ -67,6 +72,12 @@ impl Pacer {
         let Reverse(max_rate) = self.max_estimate.record_sample(Reverse(rate), now);
         let rate = URGENT_SHARE * max_rate as f64;
         self.urgent_bucket.set_rate(rate, compute_depth(rate), now);
+    }
+
+    /// Takes the measured or configured `rate` of the line, which is `u64::MAX` if there is neither.
+    pub fn limit_overdraft(&mut self, rate: u64) {
+        self.overdraft_bytes = (rate as f64 * OVERDRAFT_DURATION.as_secs_f64())
+            .clamp(MIN_OVERDRAFT_BYTES, MAX_OVERDRAFT_BYTES);
     }
 
     /// Lets the next estimate apply to urgent writes at once.
@@ -122,7 +133,7 @@ impl Pacer {
         let immediate_charge = free_bytes.clamp(0.0, wire_bytes as f64);
         self.bucket.charge_tokens(immediate_charge, now);
         self.deferred_bytes = (self.deferred_bytes + wire_bytes as f64 - immediate_charge)
-            .min(self.compute_overdraft(Urgency::Interactive));
+            .min(compute_depth(self.bucket.get_rate()) + MAX_OVERDRAFT_BYTES);
     }
 
     fn count_bytes(&mut self, wire_bytes: usize, now: Instant) {
@@ -150,7 +161,7 @@ impl Pacer {
 
     /// Each urgency may overdraw more than the one below it, which therefore cannot block it.
     fn compute_overdraft(&self, urgency: Urgency) -> f64 {
-        let max_bytes = compute_depth(self.bucket.get_rate()) + OVERDRAFT_BYTES;
+        let max_bytes = compute_depth(self.bucket.get_rate()) + self.overdraft_bytes;
         match urgency {
             Urgency::Bulk => 0.0,
             Urgency::Floor => max_bytes / 3.0,
@@ -241,6 +252,18 @@ mod tests {
         let bursts = [Urgency::Bulk, Urgency::Floor, Urgency::Interactive]
             .map(|urgency| write_until_refused(&mut pacer, urgency, start + SECOND));
         assert_eq!(bursts, [5500, 9500, 19_000]);
+    }
+
+    #[test]
+    fn a_low_rate_burst_takes_at_most_20_ms_of_a_slow_line() {
+        for rate in [250_000, 500_000, 1_250_000] {
+            let now = Instant::now();
+            let mut pacer = Pacer::new(rate, now);
+            pacer.limit_overdraft(rate);
+            write_until_refused(&mut pacer, Urgency::Floor, now);
+            assert!(write_until_refused(&mut pacer, Urgency::Interactive, now) >= 2000);
+            assert!(pacer.get_charged_bytes() <= rate / 50, "{pacer:?}");
+        }
     }
 
     #[test]

@@ -275,6 +275,7 @@ impl Uplink {
         };
         state.pacer.set_rate(pacing_rate, now);
         state.pacer.record_estimate(rate, now);
+        (state.pacer).limit_overdraft(state.controller.get_line_rate());
         state.updated_at = now;
         self.rate.store(rate, Relaxed);
         let delay = state.controller.get_foreign_delay();
