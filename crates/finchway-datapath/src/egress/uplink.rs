@@ -274,6 +274,9 @@ impl Uplink {
             (rate, rate)
         };
         state.pacer.set_rate(pacing_rate, now);
+        if state.controller.limits_urgent_writes(now) {
+            state.pacer.forget_estimates(now);
+        }
         state.pacer.record_estimate(rate, now);
         (state.pacer).limit_overdraft(state.controller.get_line_rate());
         state.updated_at = now;

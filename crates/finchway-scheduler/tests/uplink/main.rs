@@ -4,6 +4,7 @@
 
 mod capacity;
 mod checks;
+mod early_drops;
 mod flow_queues;
 mod overload;
 mod simulation;
@@ -394,5 +395,19 @@ fn ordered_jitter_does_not_end_a_cold_start_early() {
         line.senders[0].offered_rate = f64::INFINITY;
         line.run_for(1);
         vec![(line.run_for(1), 0.8, 95.0)]
+    });
+}
+
+#[test]
+fn estimate_returns_after_a_dip_although_traffic_comes_in_bursts() {
+    check_median_seed(&PATHS[..4], |line| {
+        let link_rate = line.link_rate;
+        line.burst_bytes = 3000.0;
+        line.run_until_settled();
+        line.link_rate = 0.4 * link_rate;
+        line.run_for(8);
+        (line.link_rate, line.pause_rate) = (link_rate, Some(0.1 * link_rate));
+        line.run_for(5);
+        vec![(line.run_for(5), 0.46, 20.0)]
     });
 }

@@ -49,6 +49,19 @@ fn saturated_rate_follows_a_slower_line_at_once_and_expires_with_the_load() {
 }
 
 #[test]
+fn only_a_queue_that_no_link_bypasses_limits_urgent_writes() {
+    for has_single_queued_link in [false, true] {
+        for mut line in create_settled_lines(20.0) {
+            line.has_single_queued_link = has_single_queued_link;
+            line.extra_delay_seconds = 0.1;
+            line.run_for(1);
+            let is_delayed = line.senders[0].controller.limits_urgent_writes(line.now);
+            assert_eq!(is_delayed, !has_single_queued_link);
+        }
+    }
+}
+
+#[test]
 fn one_slow_peer_does_not_saturate_the_uplink() {
     for seed in 0..5 {
         let mut line = Simulation::new(2.0, 20, seed);
