@@ -3,6 +3,7 @@
 use std::{
     io::{ErrorKind, Read, Write},
     net::{Shutdown, SocketAddr, TcpStream},
+    sync::mpsc::Receiver,
     thread,
     time::Duration,
 };
@@ -37,6 +38,19 @@ fn start_visitor_outage(visitor: &ManifestEntry, host: &ManifestEntry) {
     wait_until("the visitor's circuits are torn down", || {
         (list_services(host).iter()).all(|service| service.circuit_count == 0)
     });
+}
+
+/// Returns the server's socket, which reads nothing, so that the upload delays a stop.
+fn start_blocked_upload(
+    testnet: &Testnet,
+    destination: &str,
+    connections: &Receiver<TcpStream>,
+) -> TcpStream {
+    let mut upload = testnet.open_stream(destination);
+    let upload_server = connections.recv_timeout(TIMEOUT).unwrap();
+    thread::spawn(move || upload.write_all(&PAYLOAD));
+    upload_server.peek(&mut [0]).unwrap();
+    upload_server
 }
 
 /// Returns the stream if the proxy reports success.
@@ -139,10 +153,7 @@ fn request_reaches_a_restarted_service_while_the_previous_instance_has_streams()
     let (testnet, (server, connections)) = (start_network(), start_accepting_server());
     let host = &testnet.manifest.clients[1];
     let (session, destination) = serve_publicly(host, "site", server);
-    let mut upload = testnet.open_stream(&destination);
-    let upload_server = connections.recv_timeout(TIMEOUT).unwrap();
-    thread::spawn(move || upload.write_all(&PAYLOAD));
-    upload_server.peek(&mut [0]).unwrap();
+    let _upload_server = start_blocked_upload(&testnet, &destination, &connections);
 
     drop(session);
     wait_until("the service has ended", || list_services(host).is_empty());
@@ -158,10 +169,7 @@ fn stopping_service_gets_no_success_reply_for_any_visitor() {
     };
     let (server, connections) = start_accepting_server();
     let (session, destination) = serve_publicly(host, "site", server);
-    let mut upload = testnet.open_stream(&destination);
-    let upload_server = connections.recv_timeout(TIMEOUT).unwrap();
-    thread::spawn(move || upload.write_all(&PAYLOAD));
-    upload_server.peek(&mut [0]).unwrap();
+    let _upload_server = start_blocked_upload(&testnet, &destination, &connections);
     drop(session);
     wait_until("the service stops", || list_services(host).is_empty());
 
@@ -188,10 +196,7 @@ fn stopping_service_gets_no_success_reply_for_a_visitor_without_the_busy_extensi
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         Proxy::start(visitor, vec![listener]).unwrap()
     });
-    let mut upload = testnet.open_stream(&destination);
-    let upload_server = connections.recv_timeout(TIMEOUT).unwrap();
-    thread::spawn(move || upload.write_all(&PAYLOAD));
-    upload_server.peek(&mut [0]).unwrap();
+    let _upload_server = start_blocked_upload(&testnet, &destination, &connections);
     drop(session);
     wait_until("the service stops", || list_services(host).is_empty());
 
