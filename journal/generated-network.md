@@ -1,5 +1,33 @@
 # The generated network's slow exits
 
+## Where the time goes after 0.4.0
+
+This is the table from before the work on speed that followed 0.4.0. The sections after it are from before that release.
+It has `generate --relays 160 --clients 1500 --rate-divisor 20` with `b72fde2c`, in real time on an idle 32-core AMD EPYC guest, on seeds 101 to 103.
+Packets were 0.4 to 1.1 ms late at p99, so all six runs are valid. A cell has the three runs' range.
+
+| Phase | Half | 90% | p99, or last | Limit | How the limit was counted |
+|---|--:|--:|--:|--:|---|
+| A relay is listed, s | 8.8 to 10.0 | 11.9 to 12.0 | Last 13.5 to 14.6 | About 5 | A test of the line, a reachability test and two directory epochs; estimated |
+| A client is ready, s | 10.5 to 11.1 | 11.2 to 12.7 | Last 11.2 to 14.2 | About 8 | And one update interval |
+| A download's first byte, ms | 255 to 323 | 444 to 491 | 605 to 634 | About 250, 450, 610 | The path's round trip |
+| An exchange over its flow's idle median, ms | 9.4 to 10.1 | 23 to 24 | 42 to 48; last 69 to 214 | 14 at p99 | Four queues of one cell at 5 Mbit/s |
+| Added p99 across saturated relays, ms | | | 49, 38, 43 | 14 | The same |
+| The same in the first 15 s | | | 58, 47, 48 | 14 | |
+| A refusal, of 6 to 16, ms | | | 29, 10, 13 | 3.5 | One cell at 5 Mbit/s |
+| Downloads, Mbit/s | | | 64.7, 67.4, 67.5 | 80 | [The maximum flow](#the-maximum-flow-and-where-the-rest-goes) |
+| **With 20% cut off:** a stream that keeps its far end and a guard stalls, ms | 449 to 465 | 1,093 to 1,213 | **2,778, 2,825, 2,146**; last 4,703 | 250, 450, 610 | One more round trip |
+| One that keeps its standby too | 253 to 321 | 490 to 560 | 795 to 1,213 | The same | |
+| A refusal, of 380 to 645 | | | 17, 20, 15 | 3.5 | |
+| Teardown | | | Last 3,314 to 3,340 | 3,000 | The link timeout |
+
+Under load the machine was 47 to 48% idle, 30 to 31% in the kernel and 21 to 22% in user code, and never waited for a disk. The relays took 7.7 to 7.9 cores for 380 Mbit/s.
+So nothing waits for a CPU. The median exit used 81 to 84% of its uplink.
+
+**Why the last were last.** Of the slowest 1% of the exchanges, 67 to 86% crossed a saturated exit, as did 55 to 77% of all. But 71 to 85% lay in the first 15 s, which have 35% of all exchanges.
+So the tail follows the start of downloads more than a full line. That 1% is only 12 to 14 exchanges, which is why the p99 varies by 11 ms between seeds.
+At a fault, streams with a standby are within twice their limit. The others wait for timeouts and further middles, and take 3.5 to 4.6 times their limit.
+
 ## Problem
 
 `testnet generate --relays 160 --clients 1500 --rate-divisor 20` added 44 to 50 ms at p99 and carried 54 to 58 Mbit/s with 0.3.0. Afterwards it added 81 to 164 ms and carried 49 to 50

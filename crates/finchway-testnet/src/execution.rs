@@ -138,6 +138,7 @@ impl Experiment {
         }
         clock.block_until(timeline.loaded.end);
         let (delay_line, mut tunnel) = take_records();
+        tunnel.late_seconds.extend(earlier_tunnel.late_seconds);
         tunnel.earlier_frames = earlier_tunnel.frames;
         tunnel.earlier_frames.add_records(earlier_delay_line);
         tunnel.cold_start_drop_count = cold_start.0.drop_count + cold_start.1.frames.drop_count;

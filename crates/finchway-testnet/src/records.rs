@@ -5,7 +5,7 @@
 
 pub mod node_history;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -241,6 +241,9 @@ pub struct TunnelRecords {
     /// All frames of the earlier phases, which include the opening of the streams.
     pub earlier_frames: DelayLineRecords,
     pub cold_start_drop_count: u64,
+    /// The seconds of the whole run in which a frame was overdue, each with the sender's machine index.
+    #[serde(default)]
+    pub late_seconds: BTreeSet<(usize, u64)>,
 }
 
 /// A period without a datagram from a machine. The observer's own index denotes its own pause.

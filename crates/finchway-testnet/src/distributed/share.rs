@@ -18,7 +18,7 @@ use crate::records::{Exchange, ExchangeTiming, Records};
 
 pub const SHARE_EXTENSION: &str = "records";
 
-const VERSION_LINE: &str = "finchway-records 6\n";
+const VERSION_LINE: &str = "finchway-records 7\n";
 const COMPRESSION_LEVEL: i32 = 15;
 /// The resolution of the times of exchanges.
 const TIME_UNIT: Duration = Duration::from_micros(10);

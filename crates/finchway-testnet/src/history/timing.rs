@@ -80,6 +80,16 @@ pub struct LinkTiming {
     /// From a circuit request to its refusal, less the link's round trip.
     pub refusal_delay_p50_ms: f64,
     pub refusal_delay_p99_ms: f64,
+    #[serde(skip)]
+    pub refusals: Vec<RefusalSample>,
+}
+
+#[derive(Debug)]
+pub struct RefusalSample {
+    /// The requesting node, and the refusing one if its history is known.
+    pub nodes: Vec<String>,
+    pub request_time: Duration,
+    pub delay_ms: f64,
 }
 
 /// The longest of some durations, which is 0 if there are none.
@@ -244,7 +254,7 @@ impl ImpactReport {
 impl LinkTiming {
     pub fn new(topology: &Topology) -> Self {
         let mut timing = Self::default();
-        let (mut refusal_delays, mut failed_links) = (Vec::new(), BTreeMap::new());
+        let mut failed_links = BTreeMap::new();
         for end @ ChannelEnd { node, record } in topology.iter_channel_ends() {
             let is_undisturbed = |period: &Range<Duration>| {
                 topology
@@ -274,9 +284,14 @@ impl LinkTiming {
                     time,
                     link_round_trip,
                 }) if !time.is_zero() && is_undisturbed(&(record.start_time..time)) => {
-                    refusal_delays.push(to_milliseconds(
-                        (time - record.start_time).saturating_sub(link_round_trip),
-                    ));
+                    let ends = std::iter::once(end).chain(topology.get_opposite_end(end));
+                    timing.refusals.push(RefusalSample {
+                        nodes: ends.map(|end| end.node.to_owned()).collect(),
+                        request_time: record.start_time,
+                        delay_ms: to_milliseconds(
+                            (time - record.start_time).saturating_sub(link_round_trip),
+                        ),
+                    });
                 }
                 _ => {}
             }
@@ -290,7 +305,8 @@ impl LinkTiming {
                 );
             }
         }
-        let refusal_delays = Distribution::from_iter(refusal_delays);
+        let refusal_delays =
+            Distribution::from_iter(timing.refusals.iter().map(|refusal| refusal.delay_ms));
         Self {
             false_teardown_count: failed_links.len(),
             false_teardowns: failed_links

@@ -7,6 +7,7 @@
 mod arrivals;
 mod datagram;
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, UNIX_EPOCH};
@@ -23,6 +24,12 @@ use arrivals::Arrivals;
 use datagram::{Batch, TunneledFrame, decode_frames};
 
 const MAX_READS_PER_ITERATION: usize = 64;
+/// The bound of a valid run's `tunnel_lateness_p99_ms`.
+const MAX_PUNCTUAL_LATENESS: Duration = Duration::from_millis(10);
+/// Bounds the work for a frame whose due time is far in the past.
+const MAX_NOTED_LATENESS: Duration = Duration::from_secs(5);
+/// The resolution in which lateness is noted before the run's clock is known.
+const LATE_TIME_UNIT_MS: u64 = 100;
 /// A delivery runs the router's and the host's network stack, which one thread cannot do for a whole machine.
 pub(super) const DELIVERY_THREAD_COUNT: usize = 3;
 
@@ -35,6 +42,8 @@ pub struct Tunnel {
     receiver: Mutex<Receiver>,
     /// The frames for a node are all in one queue, so they stay in order.
     queues: [Mutex<DelayQueue>; DELIVERY_THREAD_COUNT],
+    /// A sender's machine index, and a Unix time in [`LATE_TIME_UNIT_MS`] at which its frame was overdue.
+    late_times: Mutex<BTreeSet<(usize, u64)>>,
 }
 
 struct Receiver {
@@ -60,6 +69,7 @@ impl Tunnel {
                 buffer: vec![0; MAX_FRAME_BYTES],
             }),
             queues: Default::default(),
+            late_times: Default::default(),
             batches: Mutex::new(vec![Batch::default(); addresses.len()]),
             addresses,
             own_index,
@@ -108,12 +118,26 @@ impl Tunnel {
         let has_more =
             receiver.map_or(Ok(false), |mut receiver| self.read_datagrams(&mut receiver))?;
         let queue = &self.queues[queue_index];
-        for frame in std::iter::from_fn(|| queue.lock().pop_due_frame(get_unix_time())) {
+        for frame in std::iter::from_fn(|| self.pop_due_frame(queue, get_unix_time())) {
             if !deliver_frame(&frame) {
                 queue.lock().records.drop_count += 1;
             }
         }
         Ok(has_more)
+    }
+
+    fn pop_due_frame(&self, queue: &Mutex<DelayQueue>, now: Duration) -> Option<Vec<u8>> {
+        let mut queue = queue.lock();
+        let due_time = queue.get_next_due_time()?;
+        let frame = queue.pop_due_frame(now)?;
+        if now > due_time + MAX_PUNCTUAL_LATENESS {
+            let [source, _] = frame::read_addresses(&frame)?;
+            let machine_index = self.get_machine_index(frame::get_node_index(source));
+            let [first, last] = [due_time.max(now - MAX_NOTED_LATENESS), now]
+                .map(|time| time.as_millis() as u64 / LATE_TIME_UNIT_MS);
+            (self.late_times.lock()).extend((first..=last).map(|time| (machine_index, time)));
+        }
+        Some(frame)
     }
 
     fn read_datagrams(&self, receiver: &mut Receiver) -> io::Result<bool> {
@@ -141,9 +165,15 @@ impl Tunnel {
                 .frames
                 .add_records(std::mem::take(&mut queue.lock().records));
         }
+        let start_time = now - clock.now();
+        let late_times = std::mem::take(&mut *self.late_times.lock());
+        records.late_seconds = BTreeSet::from_iter(late_times.into_iter().map(|(index, time)| {
+            let unix_time = Duration::from_millis(time * LATE_TIME_UNIT_MS);
+            (index, unix_time.saturating_sub(start_time).as_secs())
+        }));
         for (machine_index, arrivals) in receiver.senders.iter_mut().enumerate() {
             arrivals.record_activity(now);
-            arrivals.move_records(&mut records, machine_index, now - clock.now());
+            arrivals.move_records(&mut records, machine_index, start_time);
         }
         records
     }
@@ -209,5 +239,25 @@ mod tests {
         }
         assert!(get_unix_time() + Duration::from_millis(1) >= due_time);
         assert_eq!(delivered_frames, [frame]);
+    }
+
+    #[test]
+    fn overdue_frame_marks_its_sender_and_seconds() {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let addresses = vec![socket.local_addr().unwrap(); 3];
+        let tunnel = Tunnel::new(socket, addresses, 2).unwrap();
+        let clock = Clock {
+            start: std::time::Instant::now(),
+        };
+        let start_time = get_unix_time();
+        // The last byte of each source address selects machine 0 or 1.
+        for (source, due_ms, now_ms) in [(4, 1500, 1509), (5, 3500, 4500)] {
+            let frame = [&[0; 36][..], &[10, 0, 0, source, 10, 0, 0, 6]].concat();
+            let [due_time, now] = [due_ms, now_ms].map(|ms| start_time + Duration::from_millis(ms));
+            tunnel.queues[0].lock().push_frame(&frame, due_time);
+            assert_eq!(tunnel.pop_due_frame(&tunnel.queues[0], now), Some(frame));
+        }
+        let late_seconds = tunnel.take_records(clock).late_seconds;
+        assert_eq!(late_seconds, BTreeSet::from([(1, 3), (1, 4)]));
     }
 }

@@ -2,6 +2,7 @@
 
 mod flows;
 mod outliers;
+mod punctual;
 mod time_use;
 mod view;
 
@@ -19,6 +20,7 @@ use crate::statistics::Distribution;
 use crate::timeline::Timeline;
 use flows::{ExcessLatency, measure_flows};
 use outliers::Outliers;
+use punctual::PunctualPaths;
 use time_use::TimeUse;
 use view::{RunView, compute_mean};
 
@@ -58,6 +60,8 @@ pub struct NetworkReport {
     pub opening: ExcessLatency,
     pub by_saturated_relay_count: BTreeMap<usize, ExcessLatency>,
     pub outliers: Outliers,
+    /// Absent on one machine.
+    pub punctual: Option<PunctualPaths>,
     pub time_use: TimeUse,
     /// Empty without `external_machine_faults`.
     pub outages: Vec<MachineOutage>,
@@ -123,6 +127,7 @@ impl NetworkReport {
                 .map(|(&count, flows)| (count, ExcessLatency::new(flows, run.loaded.end)))
                 .collect(),
             outliers: Outliers::new(&run, &flows),
+            punctual: (records.machines.len() > 1).then(|| PunctualPaths::new(&run, &flows)),
             time_use: TimeUse::new(&run, &flows),
             outages: records.outages.clone(),
         }

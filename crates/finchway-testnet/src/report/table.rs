@@ -212,7 +212,17 @@ pub(super) fn tabulate_roles(report: &Report) -> Table {
 
 pub(super) fn tabulate_outliers(report: &Report) -> impl Iterator<Item = Table> {
     let networks = report.network.iter();
-    networks.flat_map(|network| network.outliers.list_tables())
+    networks.flat_map(|network| {
+        let punctual_tables = network
+            .punctual
+            .iter()
+            .flat_map(|paths| paths.list_tables());
+        network
+            .outliers
+            .list_tables()
+            .into_iter()
+            .chain(punctual_tables)
+    })
 }
 
 pub(super) fn tabulate_outages(report: &Report) -> Table {

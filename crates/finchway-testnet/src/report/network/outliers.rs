@@ -18,6 +18,9 @@ use crate::table::{Table, format_number};
 
 const MAX_ROW_COUNT: usize = 8;
 
+/// A duration in milliseconds, a flow and a time.
+type FlowSample<'a> = (f64, FlowName<'a>, std::time::Duration);
+
 /// The `network.outliers` object of `report.json`. Each list starts with its worst element.
 #[derive(Debug, Serialize)]
 pub struct Outliers {
@@ -63,24 +66,11 @@ pub struct MachineOutlier {
 
 impl Outliers {
     pub(super) fn new<'a>(run: &RunView<'a>, flows: &[FlowLatency<'a>]) -> Self {
-        let exchanges = flows.iter().filter_map(|flow| {
-            let samples = flow.loaded_samples.iter();
-            let worst = samples.max_by(|a, b| a.excess_ms.total_cmp(&b.excess_ms))?;
-            Some((worst.excess_ms, flow.name, worst.time))
-        });
-        let gaps = run.records.workloads.keys().flat_map(|name| {
-            let gaps = &get_undisrupted_records(run.records, run.history, name).gaps;
-            gaps.iter().map(|gap| {
-                let duration_ms = to_milliseconds(gap.period.end - gap.period.start);
-                let flow = (name.as_str(), gap.flow_index);
-                (duration_ms, flow, gap.period.start)
-            })
-        });
         let machines = run.machines.iter();
         let machines = machines.map(|machine| MachineOutlier::new(run, machine));
         Self {
-            exchanges: locate_samples(run, exchanges),
-            gaps: locate_samples(run, gaps),
+            exchanges: locate_slowest_exchanges(run, flows),
+            gaps: locate_samples(run, list_gaps(run)),
             relays: find_worst_relays(run, flows),
             machines: select_worst(machines, |machine| machine.tunnel_lateness_p99_ms),
         }
@@ -159,10 +149,32 @@ fn find_worst_relays(run: &RunView, flows: &[FlowLatency]) -> Vec<RelayOutlier> 
     Vec::from_iter(worst_relays.map(|(node, counts)| RelayOutlier::new(run, node, counts)))
 }
 
-/// Each sample has a duration in milliseconds, a flow and a time.
-fn locate_samples<'a>(
+pub(super) fn locate_slowest_exchanges<'a>(
     run: &RunView<'a>,
-    samples: impl Iterator<Item = (f64, FlowName<'a>, std::time::Duration)>,
+    flows: &[FlowLatency<'a>],
+) -> Vec<WorstSample> {
+    let exchanges = flows.iter().filter_map(|flow| {
+        let samples = flow.loaded_samples.iter();
+        let worst = samples.max_by(|a, b| a.excess_ms.total_cmp(&b.excess_ms))?;
+        Some((worst.excess_ms, flow.name, worst.time))
+    });
+    locate_samples(run, exchanges)
+}
+
+pub(super) fn list_gaps<'a>(run: &RunView<'a>) -> impl Iterator<Item = FlowSample<'a>> {
+    run.records.workloads.keys().flat_map(|name| {
+        let gaps = &get_undisrupted_records(run.records, run.history, name).gaps;
+        gaps.iter().map(|gap| {
+            let duration_ms = to_milliseconds(gap.period.end - gap.period.start);
+            let flow = (name.as_str(), gap.flow_index);
+            (duration_ms, flow, gap.period.start)
+        })
+    })
+}
+
+pub(super) fn locate_samples<'a>(
+    run: &RunView<'a>,
+    samples: impl Iterator<Item = FlowSample<'a>>,
 ) -> Vec<WorstSample> {
     let samples = select_worst(samples, |sample| sample.0).into_iter();
     Vec::from_iter(samples.map(|(duration_ms, flow, time)| {
@@ -190,7 +202,7 @@ fn locate_samples<'a>(
     }))
 }
 
-fn find_server<'a>(run: &'a RunView, (name, flow_index): FlowName) -> Option<&'a Node> {
+pub(super) fn find_server<'a>(run: &'a RunView, (name, flow_index): FlowName) -> Option<&'a Node> {
     let workload = run
         .workloads
         .iter()
@@ -206,7 +218,7 @@ fn select_worst<T>(items: impl Iterator<Item = T>, get_value: impl Fn(&T) -> f64
     items
 }
 
-fn tabulate_samples(title: &str, samples: &[WorstSample]) -> Table {
+pub(super) fn tabulate_samples(title: &str, samples: &[WorstSample]) -> Table {
     let rows = samples.iter().map(|sample| {
         [
             format!("{}: {}", sample.flow, sample.path.join(" ")),
