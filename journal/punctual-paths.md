@@ -19,5 +19,24 @@ because there every link carries many circuits, and no machine fails alone.
 | The machines with little steal time over the whole run | Not built. Steal comes in bursts, and says nothing about the network between two machines |
 | **Each sample by itself** | Chosen. A machine notes the seconds in which a packet from each other machine was over 10 ms late |
 
-A sample counts if, in the second of its start and the two beside it, no packet between neighbours on its path was late, and no machine on it waited for its host for over 10%.
+A sample counts if, in the second of its start and the two beside it, no packet between neighbours on its path was late.
 The period is fixed, because one that grew with the sample would discard the slowest samples most often. What earlier lateness has left behind, such as a lowered estimate, still counts, as it should.
+
+We first also required that no machine on the path had over 10% of steal time in those seconds, since a withheld CPU delays a daemon without making a packet late. On the run below that left 234 of 5,597 exchanges
+with a p99 of 15 ms, and 54 refusals with 6.8 ms. Without it, 1,352 remain with 24 ms, and 319 refusals with 20 ms. We dropped the rule: it flatters, and hosts with a fifth of steal time would leave no sample.
+
+## 640 relays, before the changes
+
+`generate --relays 640 --clients 6000 --rate-divisor 20 --bulk-clients 2 --external-failures` with a chat exchange every 5 to 15 s, on 26 virtual machines of 8 cores, with the daemon of `b72fde2c` and seed 9101. One run.
+One machine was paused for 10 s at 46 s, one cut off for 10 s at 64 s, and one killed at 85 s. The hosts withheld 14% of the CPU time, and 44% of the worst machine's. Packets were 9.2 ms late at p99, and 121 ms on that machine.
+
+| | All paths | Punctual paths |
+|---|--:|--:|
+| An exchange under load, over its flow's idle median: p50; p99; last | 3.0; 70; 544 ms, of 5,597 | 0; 24; 92 ms, of 1,352 |
+| Longest gap of a download | 755 ms | 691 ms |
+| Refusal p50; p99 | 1.3; **97 ms**, of 521 | 1.2; **20 ms**, of 319 |
+| Stall of a stream that keeps its far end and a guard: p50; p90; p99 | 257; 685; 1,654 ms | |
+| Slowest teardown; false ones | 3.3 s; 0 | |
+
+The two latest machines lay on 17% of the exchanges, and on 84% of the slowest 1%. Only six measured flows crossed a saturated relay, so later runs need more transfers.
+102 of the 640 relays, which all started together, got no answer to their line test in time, and began at the conservative rate.

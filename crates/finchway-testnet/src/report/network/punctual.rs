@@ -15,9 +15,6 @@ use crate::records::MachineRecords;
 use crate::statistics::Distribution;
 use crate::table::{Table, format_number};
 
-/// A daemon also waits while its own CPU is withheld, which delays no packet of the tunnel.
-const MAX_STEAL_SHARE: f32 = 0.1;
-
 /// The `network.punctual` object of `report.json`.
 #[derive(Debug, Serialize)]
 pub struct PunctualPaths {
@@ -133,10 +130,7 @@ impl<'a> Machines<'a> {
             let is_late = |sender: &MachineRecords, receiver: &MachineRecords| {
                 (receiver.tunnel.late_seconds).contains(&(sender.index, second))
             };
-            let mut steal_shares =
-                (machines.iter()).filter_map(|machine| machine.steal_shares.get(second as usize));
-            steal_shares.all(|&share| share <= MAX_STEAL_SHARE)
-                && (machines.array_windows()).all(|[a, b]| !is_late(a, b) && !is_late(b, a))
+            (machines.array_windows()).all(|[a, b]| !is_late(a, b) && !is_late(b, a))
         })
     }
 }
@@ -149,11 +143,10 @@ mod tests {
     fn only_lateness_on_the_path_and_near_the_start_counts() {
         let mut records = [0, 1, 2].map(|index| MachineRecords {
             index,
-            steal_shares: vec![0.0; 30],
             ..Default::default()
         });
         records[0].tunnel.late_seconds.extend([(1, 5), (2, 10)]);
-        records[2].steal_shares[20] = 0.2;
+        records[2].tunnel.late_seconds.insert((1, 20));
         let machines = Machines {
             by_node: ["a", "b", "c"].into_iter().zip(&records).collect(),
         };
