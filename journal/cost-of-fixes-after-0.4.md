@@ -16,3 +16,6 @@ No stream failed in any of the twelve runs, which is why CI now requires that of
 
 **Not traced.** In virtual time, the goodput of `service-faults` was 5 to 11% below that of 0.4.0 in four seeds, and that of `service-saturated` 2 and 8% in two.
 The first fixes of services alone cost nothing there. The client's new limit at small hops ([k09](bugs/k09-client-fills-small-hop.md)) and the servers' windows are the next things to rule out.
+
+Four more seeds of `service-saturated`, with 10 s of load, show no loss: 13.4, 12.1, 12.6 and 11.6 Mbit/s with 0.4.0, and 12.9, 11.8, 14.9 and 12.1 with `b72fde2c`.
+The 95% interval of the difference is -1.1 to +2.5 Mbit/s, so the two earlier seeds were within the noise. `service-faults` was not repeated.
