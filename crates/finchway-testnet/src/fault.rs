@@ -2,8 +2,10 @@
 
 mod injector;
 mod schedule;
+mod stalls;
 
 pub use self::{
     injector::{inject_faults, record_unexpected_exits},
     schedule::build_schedule,
+    stalls::{StallSchedule, merge_periods},
 };

@@ -29,7 +29,8 @@ use self::{
     topology::Topology,
 };
 pub use self::{
-    disruption::FlowName, exclusion::exclude_periods, paths::FlowPaths, topology::get_backoff_end,
+    disruption::FlowName, exclusion::exclude_periods, paths::FlowPaths, timing::WorstCase,
+    topology::get_backoff_end,
 };
 use crate::records::{Records, Reset, WorkloadRecords};
 use crate::statistics::Distribution;

@@ -19,9 +19,11 @@ mod wiring;
 use std::collections::HashSet;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, ensure};
 
+use crate::fault::StallSchedule;
 use crate::records::{DelayLineRecords, TunnelRecords};
 use crate::scenario::{Change, NodeKind, QueueKind, Scenario};
 use crate::timeline::Clock;
@@ -166,6 +168,14 @@ impl Network {
             .iter()
             .filter(is_affected)
             .try_for_each(|host| self.install_shaping(host))
+    }
+
+    /// Holds each host's packets during its `stalls`, in both directions.
+    pub fn set_stalls(&self, stalls: StallSchedule, clock: Clock) -> Result<()> {
+        if let Some(delay_line) = &self.delay_line {
+            delay_line.set_stalls(stalls.shift_times(UNIX_EPOCH.elapsed()? - clock.now()));
+        }
+        Ok(())
     }
 
     /// Returns the delay line's statistics since the previous call, which are empty under netem.

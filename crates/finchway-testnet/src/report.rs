@@ -13,6 +13,7 @@ mod propagation;
 mod queue;
 mod recovery;
 mod resource;
+mod stalls;
 mod table;
 mod target;
 mod values;

@@ -15,7 +15,7 @@ use std::time::Duration;
 use finchway_config::{Rate, TimeSpan};
 use serde::{Deserialize, Serialize};
 
-pub use fault::{Fault, FaultKind, MachineFault, RandomFaults};
+pub use fault::{Fault, FaultKind, HostStalls, MachineFault, RandomFaults};
 pub use node::{Node, NodeGroup, NodeKind, QueueKind, Role, ShaperLocation};
 pub use overrides::ScenarioSource;
 pub use workload::{Bounds, Credentials, Workload, WorkloadKind};
@@ -43,6 +43,7 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     pub random_faults: Vec<RandomFaults>,
     pub machine_faults: Vec<MachineFault>,
+    pub host_stalls: Vec<HostStalls>,
     /// Expects the operator to kill, pause or cut off machines during the loaded phase.
     pub external_machine_faults: bool,
     /// Turns off the history checker, whose cell digests would count in a measurement of CPU time.
@@ -95,6 +96,7 @@ impl Scenario {
     /// Returns whether a link ever has an impairment that netem on its uplink cannot emulate.
     pub fn has_delay_line_impairment(&self) -> bool {
         self.nodes.iter().any(NodeGroup::needs_delay_line)
+            || !self.host_stalls.is_empty()
             || self.changes.iter().any(|change| {
                 let percent = change.inbound_loss_percent.or(change.burst_loss_percent);
                 percent.or(change.reorder_percent).is_some()

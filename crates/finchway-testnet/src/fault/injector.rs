@@ -10,7 +10,10 @@ use std::{
 use anyhow::{Context, Result};
 use nix::sys::signal::Signal;
 
-use super::schedule::build_schedule;
+use super::{
+    StallSchedule,
+    schedule::{build_schedule, create_record},
+};
 use crate::records::{FaultRecord, NEVER};
 use crate::{
     experiment::Experiment,
@@ -69,6 +72,10 @@ pub fn inject_faults(
         )?;
     }
 
+    let (fault_count, stalls) = (faults.len(), StallSchedule::new(scenario, experiment.seed));
+    faults.extend(list_stall_pauses(&stalls, daemons, &faults));
+    network.set_stalls(stalls, clock)?;
+
     let mut injector = Injector {
         scenario,
         network,
@@ -84,11 +91,33 @@ pub fn inject_faults(
         let result = injector.run_transition(fault, transition, daemon, clock);
         result.with_context(|| format!("cannot apply {} to {}", fault.kind, fault.node))?;
     }
+    faults.truncate(fault_count);
     Ok(Records {
         faults,
         daemon_failures: injector.daemon_failures,
         ..Records::default()
     })
+}
+
+/// Returns a pause for each stall of a daemon's host, unless a fault has stopped the process then.
+fn list_stall_pauses(
+    stalls: &StallSchedule,
+    daemons: &[Daemon],
+    faults: &[FaultRecord],
+) -> Vec<FaultRecord> {
+    let mut pauses = Vec::new();
+    for Daemon { host, node, .. } in daemons {
+        let stops = Vec::from_iter(faults.iter().filter(|fault| {
+            fault.node == node.name && (fault.kind == FaultKind::Pause || fault.kind.ends_process())
+        }));
+        let periods = stalls.get_stalls(host.node.index).iter();
+        let periods =
+            periods.filter(|period| !stops.iter().any(|stop| stop.overlaps_period(period)));
+        pauses.extend(
+            periods.map(|period| create_record(FaultKind::Pause, &host.node, None, period.clone())),
+        );
+    }
+    pauses
 }
 
 /// Adds to `daemon_failures` the daemons that have exited although no fault has ended them for good.

@@ -139,7 +139,7 @@ fn draw_fault(
     Some(create_record(kind, node, peer, period))
 }
 
-fn create_record(
+pub(super) fn create_record(
     kind: FaultKind,
     node: &Node,
     peer: Option<String>,

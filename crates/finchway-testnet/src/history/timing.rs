@@ -101,7 +101,7 @@ pub struct WorstCase {
 }
 
 impl WorstCase {
-    pub(super) fn record_sample(
+    pub(crate) fn record_sample(
         &mut self,
         duration: Duration,
         describe_context: impl FnOnce() -> String,

@@ -29,6 +29,7 @@ use super::delay_queue::DelayQueue;
 use super::frame::{MAX_FRAME_BYTES, SOCKET_BUFFER_BYTES, get_node_index, read_addresses};
 use super::impairment::LinkImpairments;
 use super::tunnel::{DELIVERY_THREAD_COUNT, Tunnel};
+use crate::fault::StallSchedule;
 use crate::records::DelayLineRecords;
 use crate::scenario::{Change, Scenario};
 use crate::threads::compute_delay_line_thread_count;
@@ -123,6 +124,14 @@ impl DelayLine {
     pub fn apply_change(&self, change: &Change) {
         for shard in &self.shards {
             shard.lock().links.apply_change(change);
+        }
+    }
+
+    /// The times of `stalls` count from the Unix epoch.
+    pub fn set_stalls(&self, stalls: StallSchedule) {
+        let stalls = Arc::new(stalls);
+        for shard in &self.shards {
+            shard.lock().links.stalls = Arc::clone(&stalls);
         }
     }
 

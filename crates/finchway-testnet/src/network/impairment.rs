@@ -9,6 +9,7 @@ use rand::{Rng, RngExt, SeedableRng};
 
 use super::frame::get_node_index;
 use super::regions::RegionDelays;
+use crate::fault::StallSchedule;
 use crate::scenario::{Change, Node, NodeGroup, Scenario};
 
 /// Loss bursts are drawn anew for each epoch of this many mean burst durations. That bounds the
@@ -105,6 +106,8 @@ pub struct LinkImpairments {
     regions: Arc<RegionDelays>,
     /// By node index.
     hosts: Vec<HostState>,
+    /// In the time of the packets' timestamps.
+    pub stalls: Arc<StallSchedule>,
 }
 
 impl LinkImpairments {
@@ -129,6 +132,7 @@ impl LinkImpairments {
             nodes: nodes.into(),
             regions: Arc::new(RegionDelays::new(scenario)),
             hosts,
+            stalls: Arc::default(),
         }
     }
 
@@ -159,6 +163,7 @@ impl LinkImpairments {
         rng: &mut impl Rng,
     ) -> Option<Duration> {
         let [source_index, destination_index] = addresses.map(get_node_index);
+        let arrival_time = self.stalls.get_resume_time(source_index, arrival_time);
         let destination = *self.hosts.get(destination_index)?;
         let source = self.hosts.get_mut(source_index)?;
         let is_in_burst = |host: &HostState| {
@@ -178,7 +183,8 @@ impl LinkImpairments {
         let is_reordered = rng.random_bool(impairment.reorder_percent / 100.0);
         let reorder_delay = impairment.reorder_delay * u32::from(is_reordered);
         let region_delay = self.regions.get_delay([source_index, destination_index]);
-        Some(source.last_due_time + reorder_delay + region_delay)
+        let due_time = source.last_due_time + reorder_delay + region_delay;
+        Some(self.stalls.get_resume_time(destination_index, due_time))
     }
 }
 
@@ -235,6 +241,25 @@ mod tests {
         let mean_length = lengths.iter().sum::<usize>() / lengths.len();
         assert!((18..=22).contains(&mean_length), "{mean_length} ms");
         assert!(lengths.iter().any(|&length| length > 100));
+    }
+
+    #[test]
+    fn stall_holds_the_packets_of_both_directions_in_order() {
+        let text = r#"
+            phases = { setup = "0 s", bare = "0 s", idle = "0 s", warm_up = "0 s" }
+            nodes = [{ name = "a" }, { name = "b" }]
+            host_stalls = [{ nodes = ["a"], percent = 100, stop = "3 s", interval = ["1 s", "1 s"], duration = ["2 s", "2 s"] }]
+        "#;
+        let scenario = toml::from_str(text).unwrap();
+        let mut links = LinkImpairments::new(&scenario, 1);
+        links.stalls = Arc::new(StallSchedule::new(&scenario, 1));
+        for host_numbers in [[1, 2], [2, 1]] {
+            let due_times = send_packets(&links, host_numbers);
+            assert_eq!(
+                [999, 1000, 2999, 3001].map(|index| due_times[index].unwrap().as_millis()),
+                [999, 3000, 3000, 3001]
+            );
+        }
     }
 
     #[test]

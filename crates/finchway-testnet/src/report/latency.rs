@@ -77,7 +77,7 @@ impl IdleMedians {
         }
     }
 
-    fn compute_excess(&self, exchange: &Exchange) -> f64 {
+    pub fn compute_excess(&self, exchange: &Exchange) -> f64 {
         let median_ms = self.by_flow.get(&exchange.flow_index);
         subtract_idle(
             (self.get_latency)(exchange),

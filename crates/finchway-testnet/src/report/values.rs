@@ -13,6 +13,7 @@ use super::network::NetworkReport;
 use super::propagation::{PropagationReport, summarize_propagation};
 use super::queue::QueueReport;
 use super::resource::{self, EmulationReport, RoleReport};
+use super::stalls::StallReport;
 use crate::experiment::Experiment;
 use crate::history::HistoryReport;
 use crate::records::Records;
@@ -43,6 +44,8 @@ pub struct Report {
     pub changes: Vec<ChangeReport>,
     /// Absent for Tor, and with `skip_history`.
     pub history: Option<HistoryReport>,
+    /// Present with `host_stalls` and a history.
+    pub stalls: Option<StallReport>,
     /// Present with emulated peers.
     pub capacity: Option<CapacityReport>,
     /// Present with `cold_start`, and in a run on several machines.
@@ -94,6 +97,7 @@ impl Report {
                 .collect(),
             roles: resource::summarize_roles(scenario, records, &bulk),
             changes: change::summarize_changes(scenario, records, &latency),
+            stalls: StallReport::new(experiment, records),
             capacity: CapacityReport::new(&records.capacity, scenario),
             network: (scenario.cold_start || experiment.machine_count.is_some())
                 .then(|| NetworkReport::new(experiment, records, history.as_ref())),

@@ -1,4 +1,4 @@
-//! The `[[faults]]` and `[[random_faults]]` tables of a scenario.
+//! The tables of faults and stalls of a scenario.
 
 use finchway_config::TimeSpan;
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,26 @@ pub struct RandomFaults {
     pub interval: Bounds<TimeSpan>,
     pub duration: Bounds<TimeSpan>,
     pub max_concurrent: usize,
+}
+
+/// Hosts that are short of CPU time: the daemon stops, and packets wait in both directions.
+///
+/// A stall is no fault, so it excuses no teardown and no delay.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostStalls {
+    /// Selects the candidates, which may be servers.
+    pub nodes: Vec<String>,
+    /// The share of the candidates that stall, each independently. They are drawn from the run's seed.
+    pub percent: f64,
+    /// Offset from the start of the loaded phase.
+    #[serde(default)]
+    pub start: TimeSpan,
+    /// No stall ends after this offset.
+    pub stop: TimeSpan,
+    /// How long a host runs before each stall.
+    pub interval: Bounds<TimeSpan>,
+    pub duration: Bounds<TimeSpan>,
 }
 
 #[derive(

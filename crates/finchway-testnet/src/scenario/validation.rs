@@ -10,8 +10,8 @@ use super::rejection::{
     validate_each,
 };
 use super::{
-    Change, Fault, FaultKind, MachineFault, Node, NodeGroup, NodeKind, RandomFaults, RegionDelay,
-    Role, SCENARIO_VERSION, Scenario, Workload, WorkloadKind,
+    Change, Fault, FaultKind, HostStalls, MachineFault, Node, NodeGroup, NodeKind, RandomFaults,
+    RegionDelay, Role, SCENARIO_VERSION, Scenario, Workload, WorkloadKind,
 };
 
 const NODE_COUNT_RANGE: RangeInclusive<usize> = 1..=100_000;
@@ -81,6 +81,9 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), Rejection> {
     })?;
     validate_each("random_faults", &scenario.random_faults, |rules| {
         validate_random_faults(rules, &nodes)
+    })?;
+    validate_each("host_stalls", &scenario.host_stalls, |rules| {
+        validate_host_stalls(rules, &nodes)
     })?;
     validate_each("nodes", &scenario.nodes, |group| {
         validate_peers(group, scenario, &nodes)
@@ -433,6 +436,18 @@ fn validate_random_faults(rules: &RandomFaults, nodes: &[Node]) -> Result<(), Re
             .iter()
             .try_for_each(|&kind| validate_fault_target("nodes", selector, kind, nodes))
     })
+}
+
+fn validate_host_stalls(rules: &HostStalls, nodes: &[Node]) -> Result<(), Rejection> {
+    require_range("percent", Some(rules.percent), 0.0..=100.0)?;
+    require_bounds("interval", rules.interval, MIN_INTERVAL)?;
+    require_bounds("duration", rules.duration, MIN_INTERVAL)?;
+    require(
+        rules.stop > rules.start,
+        "stop",
+        "expected a time after `start`",
+    )?;
+    (rules.nodes.iter()).try_for_each(|selector| find_node("nodes", selector, nodes).map(drop))
 }
 
 fn validate_fault_target(
