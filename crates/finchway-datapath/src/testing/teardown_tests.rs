@@ -1,10 +1,10 @@
-//! When circuits end if two relays stop in turn.
+//! When circuits end if relays stop in turn.
 
 use std::{ops::Range, time::Duration};
 
 use super::{
     case::Case,
-    network::{ENDPOINT, EXIT},
+    network::{CLIENT, ENDPOINT, EXIT},
     stream_tests::{
         GUARD, MIDDLE, SECOND, get_application, get_server, open_idle_stream, run_in_steps,
     },
@@ -17,13 +17,18 @@ fn run_with_pauses(pauses: &[(usize, Range<u64>)], duration_ms: u64) -> Case {
     get_application(&mut case).write_limit = 200;
     get_server(&mut case).write_limit = 200;
     run_in_steps(&mut case, SECOND / 10);
-    for time_ms in (0..duration_ms).step_by(10) {
-        for (node, period) in pauses {
-            case.network.nodes[*node].is_paused = period.contains(&time_ms);
-        }
-        run_in_steps(&mut case, Duration::from_millis(10));
-    }
+    apply_pauses(&mut case, pauses, duration_ms);
     case
+}
+
+fn apply_pauses(case: &mut Case, pauses: &[(usize, Range<u64>)], duration_ms: u64) {
+    for time_ms in (0..duration_ms).step_by(10) {
+        for (index, node) in case.network.nodes.iter_mut().enumerate() {
+            node.is_paused =
+                (pauses.iter()).any(|pause| pause.0 == index && pause.1.contains(&time_ms));
+        }
+        run_in_steps(case, Duration::from_millis(10));
+    }
 }
 
 fn count_teardowns(case: &Case, node: usize) -> u64 {
@@ -77,6 +82,53 @@ fn one_way_cut_and_two_pauses_in_turn_end_within_five_seconds() {
         assert!(
             count_teardowns(&case, ENDPOINT) > 0,
             "interval_ms {interval_ms}"
+        );
+    }
+}
+
+#[test]
+fn request_that_is_under_a_second_late_at_each_hop_tears_nothing_down() {
+    let mut case = open_idle_stream(EXIT, 1, (200, 200));
+    get_application(&mut case).write_limit = 200;
+    let pauses = [
+        (MIDDLE, 0..950),
+        (EXIT, 900..1850),
+        (MIDDLE, 1800..2750),
+        (GUARD, 2700..3600),
+    ];
+    apply_pauses(&mut case, &pauses, 7000);
+    assert_eq!(
+        [CLIENT, EXIT].map(|node| count_teardowns(&case, node)),
+        [0, 0]
+    );
+    assert_eq!(get_server(&mut case).read_bytes, 200);
+}
+
+#[test]
+fn three_relays_that_fail_in_turn_tear_down_at_the_client_within_five_seconds() {
+    // Each relay fails just before it would send a notice, a warning or the teardown.
+    for (middle_ms, guard_ms) in [
+        (830, 1660),
+        (830, 2570),
+        (830, 3810),
+        (1740, 3480),
+        (1740, 4720),
+        (2980, 3900),
+        (2980, 4720),
+    ] {
+        let mut case = open_idle_stream(EXIT, 1, (200, 200));
+        get_application(&mut case).write_limit = 200;
+        get_server(&mut case).write_limit = 200;
+        run_in_steps(&mut case, SECOND / 20);
+        let pauses = [
+            (EXIT, 0..5000),
+            (MIDDLE, middle_ms..5000),
+            (GUARD, guard_ms..5000),
+        ];
+        apply_pauses(&mut case, &pauses, 4800);
+        assert!(
+            count_teardowns(&case, CLIENT) > 0,
+            "middle_ms {middle_ms}, guard_ms {guard_ms}"
         );
     }
 }

@@ -314,8 +314,12 @@ impl Sessions {
             } else if monitor.prober.is_stalled() {
                 self.request_move(key, true, forwarder, context);
             }
-            let link = &links[forwarder[key].link];
-            if dead_since.is_some_and(|time| now >= time + link.read_delay_allowance()) {
+            let channel = &forwarder[key];
+            let read_allowance = || {
+                let position = channel.onion.get_last_position().unwrap_or_default();
+                links[channel.link].read_probe_allowance(channel.get_circuit_id(), position)
+            };
+            if dead_since.is_some_and(|time| now >= time + read_allowance()) {
                 forwarder.tear_down_circuit(key, TeardownReason::ProbeTimeout, links, context);
             }
         }
