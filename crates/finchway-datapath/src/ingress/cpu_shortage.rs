@@ -1,7 +1,8 @@
 //! Keeps a worker that is short of CPU from shrinking its servers' windows.
 //!
 //! A turn costs about the same CPU time whatever its size. A worker that took its own lateness for a
-//! queue would open smaller windows, and never catch up.
+//! queue would open smaller windows, and never catch up. After a pause of the host, all input is late and
+//! its rate looks low, so the downlink's estimate would collapse. See `journal/late-hosts.md`.
 
 use std::{
     mem,
@@ -21,10 +22,15 @@ const DELAY_PER_LATENESS: f64 = 4.0;
 /// Servers send what an iteration has leased at once, so this bounds the downlink's queue.
 const MAX_ITERATION_SECONDS: f64 = 0.1;
 
+/// One timer that is this late is a pause. Shorter ones are usual on a busy relay, and lower no estimate much.
+const MIN_PAUSE: Duration = Duration::from_millis(30);
+
 pub(super) struct CpuShortage {
     latest_lateness: Duration,
-    /// The seconds by which two timers in a row have been late. One late timer is a pause.
+    /// The seconds by which two timers in a row have been late.
     lateness: DecayingMaximum,
+    /// The seconds of the longest recent pause.
+    pause: DecayingMaximum,
 }
 
 impl CpuShortage {
@@ -32,18 +38,30 @@ impl CpuShortage {
         Self {
             latest_lateness: Duration::ZERO,
             lateness: DecayingMaximum::new(LATENESS_TIME_CONSTANT, now),
+            pause: DecayingMaximum::new(LATENESS_TIME_CONSTANT, now),
         }
     }
 
     pub fn record_lateness(&mut self, lateness: Duration, now: Instant) {
+        if lateness >= MIN_PAUSE {
+            self.pause.record_sample(lateness.as_secs_f64(), now);
+        }
         let lateness = lateness.saturating_sub(NORMAL_LATENESS);
         let lateness = mem::replace(&mut self.latest_lateness, lateness).min(lateness);
         self.lateness.record_sample(lateness.as_secs_f64(), now);
     }
 
-    /// Returns how long an iteration of the event loop takes, or 0 if the worker keeps up.
+    /// Returns how long an iteration of the event loop takes with its pauses, or 0 if the worker keeps up.
     pub fn compute_iteration_seconds(&self, now: Instant) -> f64 {
-        (2.0 * self.lateness.get_maximum(now)).min(MAX_ITERATION_SECONDS)
+        (2.0 * self.lateness.get_maximum(now))
+            .max(self.pause.get_maximum(now))
+            .min(MAX_ITERATION_SECONDS)
+    }
+
+    /// Returns the seconds of any input's delay that a pause may have caused. Senders have waited for
+    /// acknowledgements meanwhile, so their bytes are late for some round trips afterwards.
+    pub fn compute_pause_delay(&self, now: Instant) -> f64 {
+        DELAY_PER_LATENESS * self.pause.get_maximum(now)
     }
 
     /// Returns the seconds of the servers' delay that this worker may have caused.

@@ -139,6 +139,19 @@ fn stalls_of_a_busy_host_limit_no_peer() {
     }
 }
 
+#[test]
+fn pauses_of_the_host_limit_no_peer() {
+    for (lateness_milliseconds, is_limited) in [(0, true), (200, false)] {
+        let mut model = DownlinkModel::new(RATE, &[0.25; 3]);
+        model.timer_lateness = Duration::from_millis(lateness_milliseconds);
+        for peer in &mut model.peers {
+            peer.compute_delay = |time_ms| if time_ms % 2000 > 1400 { 200 } else { 0 };
+        }
+        model.run_seconds(10);
+        assert_eq!(model.peers[0].announcement_count > 0, is_limited);
+    }
+}
+
 /// Checks a downlink of `rate` against a delay of a few cells' transmission.
 #[track_caller]
 fn assert_slow_line_controlled(model: &mut DownlinkModel) {
