@@ -14,6 +14,10 @@ pub const LOW_RATE_CELL_BYTES_PER_SECOND: u64 = 2 * LOW_RATE_BYTES_PER_SECOND;
 const BURST_DURATION: Micros = 512_000;
 pub(super) const BURST_SECONDS: f64 = BURST_DURATION as f64 / 1e6;
 
+/// Up to one burst waits for long only because this host or the next has paused. As bulk, such a chat got
+/// one cell a second behind the others' backlog, and never caught up. See `journal/late-hosts.md`.
+const MIN_STANDING_BYTES: u32 = 16 * 1024;
+
 /// A flow stays bulk this long after the last sign of it, so that its class does not oscillate.
 const BULK_HOLD_DURATION: Micros = 300_000;
 
@@ -36,6 +40,8 @@ pub(super) struct Activity {
     backlogged_until: Micros,
     /// When the queue last became non-empty.
     queued_since: Option<Micros>,
+    /// The bytes that have arrived since then.
+    arrived_bytes: u32,
     /// The flow was backlogged, and its queue has not emptied since.
     has_backlog: bool,
 }
@@ -45,10 +51,14 @@ impl Activity {
         let duration = self.arrival_drain_time.saturating_sub(now)
             + compute_duration(byte_count, LOW_RATE_BYTES_PER_SECOND);
         self.arrival_drain_time = now + duration.min(BURST_DURATION);
+        self.arrived_bytes = (u32::from(self.is_queued()) * self.arrived_bytes)
+            .saturating_add(byte_count.try_into().unwrap_or(u32::MAX));
         let queued_duration = now.saturating_sub(*self.queued_since.get_or_insert(now));
+        let has_standing_queue =
+            queued_duration > BURST_DURATION && self.arrived_bytes > MIN_STANDING_BYTES;
         let is_backlogged = match source {
             // Behind a standing queue, TCP holds arrivals to the service rate and hides the demand.
-            Source::Local => duration.max(queued_duration) > BURST_DURATION,
+            Source::Local => duration > BURST_DURATION || has_standing_queue,
             Source::Declared(demand) => demand != Demand::Low,
         };
         if is_backlogged {

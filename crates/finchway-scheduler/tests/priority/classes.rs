@@ -140,6 +140,19 @@ fn a_download_that_is_held_to_the_low_rate_is_backlogged() {
 }
 
 #[test]
+fn a_long_wait_makes_a_flow_bulk_only_beyond_one_burst() {
+    let mut now = Instant::now();
+    let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
+    let id = scheduler.add_flow(0, FlowClass::Circuit, ());
+    let first_bulk_index = (0..10).find(|_| {
+        now += Duration::from_secs(1);
+        scheduler.record_arrival(id, 4000, Source::Local, now);
+        scheduler.is_bulk(id, now)
+    });
+    assert_eq!(first_bulk_index, Some(4));
+}
+
+#[test]
 fn control_frames_turn_bulk_only_above_a_tenth_of_the_uplink() {
     const RATE: u64 = 12_500_000;
     for (percent, expected_urgency) in [(9, Urgency::Interactive), (12, Urgency::Bulk)] {
