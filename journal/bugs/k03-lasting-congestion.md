@@ -66,7 +66,7 @@ The runs of 30 greetings cut 0 to 15 each, so that difference is about 1.3 stand
 
 ## What remains
 
-**P4 after an upgrade of a full exit.** Rebuilding the circuits brings about 3 kB for each stream over the downlink, which took 0.6 s for 160. Turns get almost nothing meanwhile, and a stream may already have waited 0.4 s for its turn.
+**P4 after an [upgrade of a full exit](k22-upgrade-stalls-full-exit.md).** Rebuilding the circuits brings about 3 kB for each stream over the downlink, which took 0.6 s for 160. Turns get almost nothing meanwhile, and a stream may already have waited 0.4 s for its turn.
 
 **P4 at a full exit without the privilege.** Linux closes a window below a sixteenth of the buffer, and the buffer must hold two first flights. In the case, a retaining turn thus brought about 4 kB, and a round of 280 took 2 s.
 The released version has the same 2 s if the streams open slowly enough to avoid its congestion.

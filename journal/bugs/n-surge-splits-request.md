@@ -51,7 +51,22 @@ A TLS server's first answer is below a first flight, so such connections were ra
 | Held requests lease 1.25 or 1.5 times the guess | About 1.0 s, and a slow line would be overshot by as much |
 | **A first flight that has met no queue returns its lease, while the line is unmeasured** | 0.81 to 0.87 s (6.1 and newest, servers 0 and 10 ms away) |
 
-Limiting an answer to one flight would halve the waits. By the kernel's source, that needs the buffer to shrink between the first two segments, and losing that race drops a segment of the reply.
+### One flight for each answer
+
+Half of those 36 kB is a second flight, which the ACKs of the first release. We first thought that only a race could prevent that: a smaller buffer between the first two segments, which drops one if it is late.
+But the buffer can shrink before the request if it stays unlocked, since Linux then enlarges it for the window that it has advertised. A lower clamp would not do, because recent kernels reset it at the first full segment.
+In a surge, an exit with the privilege now does that for first requests, until the first read or 0.25 s of silence.
+
+| | Split requests | Waiting, two flights | Waiting, one flight |
+|---|--:|--:|--:|
+| `surge`, longest gap on three kernels | 0.67 s | 3.7 to 3.8 s | 1.7 to 1.9 s |
+| `cold-wake` | Below 1 s | 0.80 s | 0.65 to 0.68 s |
+| `wake-all:symmetric-10` | About 1 s | Not measured to its end | Over 6 s |
+| 45 replies of 14 kB from servers that close early, among 135 downloads at 10 Mbit/s, twice: cut | 89 of 90 | 0 | 0 |
+| Their last first byte | 1.4 s | 8.6 s | 5.0 s |
+| The same from a near server that thinks for up to 0.3 s | 88 of 90; 0.7 s | 0; 6.5 s | 0; 3.8 s |
+
+The last three rows are single runs in real time. An upgrade within that quarter of a second locks the small buffer, which could then drop a segment. We have not tested that.
 
 ## What remains
 
@@ -60,5 +75,5 @@ A later request on an idle connection is still split in a surge, and its server 
 ## Tests
 
 `a_surge_sends_a_connections_first_request_in_one_segment`, `first_requests_among_downloads_each_admit_a_first_flight`, and `surge_of_first_requests_keeps_every_window_with_the_privilege` on a real exit.
-`first_requests_wait_for_room_while_later_ones_surge` covers the mix, and `first_requests_exceed_a_guessed_rate_only_while_their_answers_meet_no_queue` the returned leases.
+`first_requests_wait_for_room_while_later_ones_surge` covers the mix, `first_requests_of_a_surge_each_take_only_a_first_window_of_the_line` the single flight, and `first_requests_exceed_a_guessed_rate_only_while_their_answers_meet_no_queue` the returned leases.
 `later_requests_among_downloads_each_admit_a_first_flight` is expected to fail.

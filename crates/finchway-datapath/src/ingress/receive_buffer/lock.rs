@@ -18,7 +18,9 @@ impl ReceiveBuffer {
     /// buffer only while the downlink drops segments, which that growth would sustain.
     pub(super) fn select_lock(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
         let has_privilege = socket.can_withdraw_window();
-        let is_locked = (has_privilege || self.is_congested) && !self.has_overflowed;
+        let is_locked = (has_privilege || self.is_congested)
+            && !self.has_overflowed
+            && !self.has_first_answer_limit();
         socket.set_option(SocketOption::ReceiveBufferLock(is_locked))?;
         (self.is_unlocked, self.lacks_privilege) = (!is_locked, !has_privilege);
         Ok(())
@@ -85,7 +87,8 @@ impl ReceiveBuffer {
         // The advertised window can overflow a limited buffer. Autotuning runs in a peek too, but counts only
         // the bytes of earlier reads.
         self.has_answer_limit &= is_peek;
-        let needs_lock = (self.is_unlocked && !(is_peek && self.is_limited()))
+        let needs_lock = (self.is_unlocked
+            && !(is_peek && (self.is_limited() || self.has_first_answer_limit())))
             || (self.is_growth_stopped && !self.is_size_fixed && !self.is_controlled());
         if needs_lock {
             socket.set_option(SocketOption::ReceiveBufferLock(true))?;

@@ -151,6 +151,15 @@ impl ServerWindows {
             }
             _ => None,
         };
+        let limits_answer = narrowed_bytes.is_some()
+            && !flow.allows_withdrawal
+            && flow.answer_bytes + buffer.get_leased_memory() == 0
+            && socket.can_withdraw_window();
+        let window_bytes = if limits_answer {
+            FIRST_WINDOW_BYTES
+        } else {
+            window_bytes
+        };
         // A request of one byte cannot be split, and a server that is sending would lose segments.
         let narrowed_bytes = narrowed_bytes.filter(|&byte_count| {
             flow.allows_withdrawal
@@ -172,20 +181,25 @@ impl ServerWindows {
             }
             flow.start_answer(window_bytes);
             flow.state = FlowState::Withdrawing { window_bytes };
+        } else if limits_answer {
+            // A socket that rejects this has failed, which its next read or write reports.
+            let _ = buffer.limit_first_answer(socket);
+            flow.start_answer(window_bytes);
+            self.await_response(flow, window_bytes, now);
         } else {
             self.widen_window(flow, buffer, socket, now);
             self.await_response(flow, window_bytes, now);
         }
     }
 
-    /// Takes an answer that has filled a first flight, to a request that left at `released_at`.
+    /// Takes an answer that has filled a first flight, to a request that left at `released_at` with `window_bytes`.
     ///
     /// On a line whose rate is only a guess, a flight that has met no queue returns its lease to the held
     /// requests, like an ACK in TCP's slow start. The guess alone needed 1.5 s to admit 300 answers.
     pub(super) fn record_download(
         &mut self,
         flow: &ServerFlow,
-        released_at: Instant,
+        (released_at, window_bytes): (Instant, usize),
         now: Instant,
     ) {
         (self.requests.lock().answers).record_download(released_at, now);
@@ -193,7 +207,8 @@ impl ServerWindows {
             && now - released_at < flow.refills.get_min_rtt() + MAX_UNQUEUED_FLIGHT_DELAY
             && self.has_backlog(now)
         {
-            self.budget.release_tokens(MAX_FIRST_ANSWER_BYTES, now);
+            self.budget
+                .release_tokens(window_bytes.min(MAX_FIRST_ANSWER_BYTES), now);
         }
     }
 

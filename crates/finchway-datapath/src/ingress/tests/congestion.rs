@@ -101,6 +101,21 @@ fn servers_that_speak_first_get_no_larger_first_window_without_the_privilege() {
 }
 
 #[test]
+#[should_panic(expected = "downloads have stalled")]
+fn running_downloads_move_while_servers_that_speak_first_exceed_the_line() {
+    let mut exit = Exit::new();
+    let keys = [(); 200].map(|()| exit.send_request(10, ENDLESS));
+    exit.run_for(6000);
+    open_pushing_streams(&mut exit, 300, 7);
+    let previous_bytes = keys.map(|key| exit.streams[key].received_bytes);
+    open_pushing_streams(&mut exit, 150, 7);
+    let stalled_count = (keys.into_iter().zip(previous_bytes))
+        .filter(|&(key, byte_count)| exit.streams[key].received_bytes == byte_count)
+        .count();
+    assert_eq!(stalled_count, 0, "downloads have stalled");
+}
+
+#[test]
 fn inherited_transfers_continue_only_by_leases() {
     for has_privilege in [true, false] {
         let mut exit = Exit::with_privilege(has_privilege);

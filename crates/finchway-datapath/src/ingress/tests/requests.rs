@@ -415,3 +415,14 @@ fn first_requests_exceed_a_guessed_rate_only_while_their_answers_meet_no_queue()
         );
     }
 }
+
+#[test]
+fn first_requests_of_a_surge_each_take_only_a_first_window_of_the_line() {
+    const STREAM_COUNT: usize = 200;
+    let mut exit = Exit::with_privilege(true);
+    let keys = [(); STREAM_COUNT].map(|()| exit.send_request(10, ENDLESS));
+    let line_seconds = to_wire_bytes(STREAM_COUNT * FIRST_WINDOW_BYTES) / RATE;
+    let max_queue = exit.run_for((1350.0 * line_seconds) as usize);
+    assert!(max_queue < 25.0, "the downlink queued {max_queue} ms");
+    assert!((keys.iter()).all(|&key| exit.streams[key].received_bytes >= FIRST_FLIGHT_BYTES));
+}
