@@ -27,7 +27,7 @@ use kist::KistRounds;
 use socket::GatedSocket;
 pub use uplink::Uplink;
 
-use crate::{prefetch::prefetch_value, socket::Socket, table::ChannelKey};
+use crate::{prefetch::prefetch_value, socket::Socket, table::ChannelKey, timer::MIN_PAUSE};
 
 /// Ethernet, IPv4 and TCP headers with timestamps. The controller measures the link in the same
 /// unit, so another encapsulation changes only the reported rate.
@@ -217,6 +217,14 @@ impl Egress {
     /// Records `byte_count` bytes of bulk cells that a client has received.
     pub fn record_download(&self, byte_count: usize, now: Instant) {
         self.uplink.record_download(byte_count, now);
+    }
+
+    /// Takes the `lateness` of a timer. The delay and loss of a pause say nothing about the uplink.
+    pub fn record_lateness(&mut self, lateness: Duration, now: Instant) {
+        if lateness >= MIN_PAUSE {
+            self.meter = DelayMeter::default();
+            self.uplink.record_pause(now);
+        }
     }
 
     /// Polls the timed writes that are due. Call it once per event loop iteration.

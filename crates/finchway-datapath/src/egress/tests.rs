@@ -69,6 +69,24 @@ fn few_interactive_writes_need_no_reading_and_leave_no_timer() {
 }
 
 #[test]
+fn a_pause_discards_timed_writes_and_excuses_retransmissions() {
+    for (lateness_ms, is_measured) in [(10, true), (300, false)] {
+        let (mut egress, now) = (create_gate(SchedulerKind::Paced), Instant::now());
+        egress.request_ack(0, 4000);
+        egress.record_write(0, 4000, now);
+        egress.record_lateness(Duration::from_millis(lateness_ms), now);
+        assert_eq!(egress.get_next_timeout().is_some(), is_measured);
+        let is_charged = |now| {
+            egress.uplink.charge_retransmission(100_000, now);
+            egress.uplink.check_write(Urgency::Bulk, now).is_err()
+        };
+        let later = now + Duration::from_millis(100);
+        assert_eq!(is_charged(later), is_measured);
+        assert!(is_charged(now + Duration::from_secs(1)));
+    }
+}
+
+#[test]
 fn links_with_one_socket_index_on_two_workers_are_different_links() {
     let (now, delay) = (Instant::now(), Duration::from_millis(50));
     let uplink = Arc::new(Uplink::new(SchedulerKind::Paced, None, now));

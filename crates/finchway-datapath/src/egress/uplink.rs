@@ -22,6 +22,8 @@ const SAMPLES_PER_SECOND: u64 = 1000;
 const MIN_SAMPLE_DISTANCE_BYTES: u64 = 2000;
 /// Traffic far below the rate still has a write timed in each such interval, at the minimum distance.
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
+/// For this long after a pause of the host, retransmissions follow from its timeouts and its backlog.
+const PAUSE_RECOVERY_DURATION: Duration = Duration::from_millis(500);
 
 /// The host's uplink. Rates are in bytes per second and include packet headers.
 #[derive(Debug)]
@@ -43,6 +45,7 @@ struct State {
     input_limit: InputLimit,
     bandwidth_rate: Option<u64>,
     lost_bytes: u64,
+    counts_loss_from: Instant,
     /// The pacer's totals before and after the latest timed write, and its time.
     sample_bytes: Range<u64>,
     sampled_at: Instant,
@@ -65,6 +68,7 @@ impl Uplink {
                 input_limit: InputLimit::new(now),
                 bandwidth_rate,
                 lost_bytes: 0,
+                counts_loss_from: now,
                 sample_bytes: 0..0,
                 sampled_at: now,
                 updated_at: now,
@@ -89,6 +93,10 @@ impl Uplink {
         state.controller.assume_rate(tested);
         state.pacer.forget_estimates(now);
         self.update_rates(state, now);
+    }
+
+    pub(super) fn record_pause(&self, now: Instant) {
+        self.state.lock().counts_loss_from = now + PAUSE_RECOVERY_DURATION;
     }
 
     /// Returns the estimated or configured rate.
@@ -222,8 +230,10 @@ impl Uplink {
 
     pub(super) fn charge_retransmission(&self, byte_count: u64, now: Instant) {
         let state = &mut self.state.lock();
-        state.lost_bytes += byte_count;
-        state.pacer.charge_unpaced_traffic(byte_count as usize, now);
+        if now >= state.counts_loss_from {
+            state.lost_bytes += byte_count;
+            state.pacer.charge_unpaced_traffic(byte_count as usize, now);
+        }
     }
 
     /// Returns the sample of a write at `now`, without a delay.

@@ -12,6 +12,7 @@ use std::{
 use finchway_scheduler::DecayingMaximum;
 
 use super::NORMAL_LATENESS;
+use crate::timer::MIN_PAUSE;
 
 const LATENESS_TIME_CONSTANT: Duration = Duration::from_millis(500);
 
@@ -21,9 +22,6 @@ const DELAY_PER_LATENESS: f64 = 4.0;
 
 /// Servers send what an iteration has leased at once, so this bounds the downlink's queue.
 const MAX_ITERATION_SECONDS: f64 = 0.1;
-
-/// One timer that is this late is a pause. Shorter ones are usual on a busy relay, and lower no estimate much.
-const MIN_PAUSE: Duration = Duration::from_millis(30);
 
 pub(super) struct CpuShortage {
     latest_lateness: Duration,
