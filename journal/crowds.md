@@ -251,3 +251,20 @@ On ten more seeds no stream failed, but every run had 1 to 10 refusals, where th
 
 We removed that limit, and with it the pace by the controller's present rate, the probable cause of the new refusals in `home-relay`. Commit `afb72090` has both. On the same ten seeds, two runs then had refusals, and `home-relay` had none.
 So the gains of the previous table are presumably lost, and the known issues have their earlier figures. The crowd's own rules stay; its three runs above were not repeated.
+
+## Bulk yields sooner at the downlink
+
+We were to explain why a crowd adds 50 to 100 ms on relays with several workers. **The workers are not the cause:** with 16 s of load, one worker added 52 and 65 ms, and four added 72 and 49. Virtual time on Linux 6.12.
+
+The guards' downlinks stayed full for up to 0.9 s. The division subtracts the low-rate input's mean over 800 ms, so the middles' bulk fell only from 177 to 138 kB/s per link in the first 0.8 s.
+A shorter mean had gained nothing (above). Now, while the downlink holds a queue, bulk also yields twice the low-rate input beyond that mean.
+
+| Four workers, the crowd's first second | Sum of both guards' FIFO samples, ms | Longest queue, ms | Time with over 10 ms of queue, s | Slowest chat exchange, ms |
+|---|---|---|---|---|
+| Before | 311, 244, 271, 339 | 36 to 48 | 0.4 to 0.8 | 333, 290, 324, 323 |
+| After | 147, 193, 206 | 32 to 44 | 0.2 to 0.6 | 291, 303, 176 |
+
+`symmetric-10`, `symmetric-relay`, `client-downlink` and `home-relay` kept their goodput and delay, in one or two runs each.
+
+**P3 is still missed in the first 0.3 s.** The peak builds up before any rate can reach a middle. And each exchange of over 200 ms was a false stall: its receipt was due after 160 ms, the stream moved, and the answer on the old circuit was discarded.
+Those that did not move took at most 190 ms, against an idle median of 107.

@@ -16,6 +16,10 @@ pub(super) const DIVISION_INTERVAL: Duration = Duration::from_millis(50);
 /// Recent low-rate input reserves at most this fraction of the limit. In a surge, it is the start of bulk.
 const MAX_LOW_RATE_FRACTION: f64 = 2.0 / 3.0;
 
+/// In a queue, bulk yields this multiple of the low-rate input beyond its mean. The meters show only a part
+/// of a surge at first, and its backlog has to drain too. See `journal/crowds.md`.
+const SURGE_GAIN: f64 = 2.0;
+
 /// What the links of one worker ask for.
 #[derive(Clone, Debug, Default)]
 pub(super) struct LinkClaims {
@@ -43,6 +47,8 @@ pub(super) struct Division {
     /// The shares that each worker has not taken yet.
     shares: Vec<Option<LinkShares>>,
     low_rate: MovingAverage,
+    /// The downlink holds a queue.
+    pub has_queue: bool,
     source_count: usize,
     divided_rate: f64,
     due_at: Instant,
@@ -54,6 +60,7 @@ impl Division {
             claims: vec![LinkClaims::default(); worker_count],
             shares: vec![None; worker_count],
             low_rate: MovingAverage::new(0.0, Duration::from_millis(800), now),
+            has_queue: false,
             source_count: 0,
             divided_rate: 0.0,
             due_at: now,
@@ -102,7 +109,9 @@ impl Division {
             claim.is_bypassing = is_bypassing(claim.source);
         }
         self.source_count = claims.len();
-        let bulk_rate = limit - self.get_low_rate().min(MAX_LOW_RATE_FRACTION * limit);
+        let surge_rate = (link_low_rate - self.get_low_rate()).max(0.0) * f64::from(self.has_queue);
+        let low_rate = self.get_low_rate() + SURGE_GAIN * surge_rate;
+        let bulk_rate = limit - low_rate.min(MAX_LOW_RATE_FRACTION * limit);
         let shares = divide_rate(bulk_rate, &claims);
         let total_rate = shares[..total_count].iter().sum();
         let mut shares = shares.into_iter();
@@ -163,6 +172,27 @@ mod tests {
         }
         let share = division.take_shares(0).unwrap().total_rate;
         assert!(share + division.compute_low_rate_gain(LIMIT) * low_rate < 1.01 * LIMIT);
+    }
+
+    #[test]
+    fn bulk_yields_to_a_surge_at_once_only_in_a_queue() {
+        let [quiet_share, queued_share] = [false, true].map(|has_queue| {
+            let now = Instant::now();
+            let mut division = Division::new(1, now);
+            let claims = LinkClaims {
+                claims: vec![(0, CLAIM)],
+                low_rate: 0.25 * LIMIT,
+                is_urgent: false,
+            };
+            division.record_claims(0, claims, now);
+            division.has_queue = has_queue;
+            division.divide_limit(LIMIT, None, 0.0, |_| false, now + DIVISION_INTERVAL);
+            division.take_shares(0).unwrap().total_rate / LIMIT
+        });
+        assert!(
+            quiet_share > 0.95 && queued_share < 0.6,
+            "bulk has {quiet_share} and {queued_share} of the limit"
+        );
     }
 
     #[test]
