@@ -71,6 +71,8 @@ Urgent writes could run 16 KiB ahead of any rate, which is 66 ms at 2 Mbit/s. A 
 
 From 10 Mbit/s on, nothing changes. A node without a measurement or `bandwidth_rate` keeps 16 KiB: its rate of 4 Mbit/s is a guess, and a client on a fast line would otherwise pace a message that needs no pacing.
 
+A later trial of 5 ms instead of 13, for the first flights of a slow exit, changed nothing in `symmetric-10` (17.1 and 15.8 ms against 16.7 and 14.6), `home-relay` or `light-load:bursts`. We kept 13.
+
 ## The downlink's limit
 
 [Two cases remained](rising-limits.md#what-remains) in which the node's limit stayed low, both because it knew only the traffic of the last 15 to 30 s.
@@ -78,3 +80,19 @@ It now also remembers the highest tested or measured rate, for 10 to 20 minutes.
 
 Not built: a longer window for the peak of traffic. A line that stays slow would be probed quickly for as long, and each probe costs a lost packet behind CAKE.
 Both rules have only unit tests; the recorded seed gives another run on today's code.
+
+## A cold start under a varying delay
+
+In the model, three of nine seeds stayed at 8% of the line. A rise of the foreign delay looked like a pulse's queue on top of another sender's, which ends the pulses, and the ramp then waited for the delay to end.
+
+| Pulses continue beside another queue | Result |
+|---|---|
+| After any higher measurement | The test passes, but ten senders overflow their FIFO |
+| **After the first measurement** | All tests of the model pass |
+
+## Not fixed
+
+- **An exit whose downlink falls tenfold** (`unprivileged-exit:dip`). Our guess was a slow estimator. But the limit was at 111 kB/s, on a line of 125, after 0.4 s, and the FIFO still dropped 1,300 packets in 3 s.
+  The leases of those 0.4 s are over 2 s of the slow line, and 250 servers retransmit them. The full FIFO also gives no usable samples, so the limit crept to 227. Only a bound on the bytes that are granted and not delivered would help.
+- **A second sender on one line** and **a policer on the uplink** were not attempted again. `policer:middle-uplink` added 36 ms in one run, before and after these changes.
+- **The first load behind fq_codel** did not show in five runs of `many-clients` without a warm-up, which added 12 to 31 ms. Two of them were identical with and without these changes, so we claim no fix.

@@ -160,7 +160,6 @@ fn cold_start_grows_despite_a_foreign_delay() {
 }
 
 #[test]
-#[should_panic(expected = "misses min_share 0.25")] // The share is 0.18.
 fn cold_start_grows_despite_a_widely_varying_delay() {
     check_opening_burst(|line| {
         line.max_varying_delay = Duration::from_millis(50);
