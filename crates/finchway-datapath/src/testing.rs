@@ -33,6 +33,8 @@ mod network;
 mod node;
 mod peer;
 #[cfg(test)]
+mod refusal_tests;
+#[cfg(test)]
 mod short_read_tests;
 #[cfg(test)]
 mod stream_tests;
