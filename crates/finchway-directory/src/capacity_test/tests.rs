@@ -108,7 +108,6 @@ fn test_of_an_excessive_claim_fills_the_line_with_a_short_queue() {
 
 /// A busy relay's downloads keep such a queue on its downlink, and do not yield to a small window.
 #[test]
-#[should_panic(expected = "the test keeps only")]
 fn test_keeps_its_safe_rate_behind_the_queue_of_other_traffic() {
     let (safe_rate, mut now) = (5 * MBIT, Instant::now());
     let mut window = Window::new(2 * safe_rate, safe_rate);
