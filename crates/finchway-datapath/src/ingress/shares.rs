@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_scheduler::MovingAverage;
+use finchway_scheduler::{MovingAverage, RateMeter};
 
 use super::{
     URGENT_CHANGE,
@@ -19,6 +19,9 @@ const MAX_LOW_RATE_FRACTION: f64 = 2.0 / 3.0;
 /// In a queue, bulk yields this multiple of the low-rate input beyond its mean. The meters show only a part
 /// of a surge at first, and its backlog has to drain too. See `journal/crowds.md`.
 const SURGE_GAIN: f64 = 2.0;
+
+/// Reserved input leaves bulk this fraction, so that it keeps making progress.
+const MIN_BULK_FRACTION: f64 = 0.1;
 
 /// What the links of one worker ask for.
 #[derive(Clone, Debug, Default)]
@@ -49,6 +52,8 @@ pub(super) struct Division {
     low_rate: MovingAverage,
     /// The downlink holds a queue.
     pub has_queue: bool,
+    /// The reserved input, averaged over the time in which it arrives, and over the lag of `low_rate`.
+    reserved_rates: [RateMeter; 2],
     source_count: usize,
     divided_rate: f64,
     due_at: Instant,
@@ -61,6 +66,8 @@ impl Division {
             shares: vec![None; worker_count],
             low_rate: MovingAverage::new(0.0, Duration::from_millis(800), now),
             has_queue: false,
+            reserved_rates: [300, 1800]
+                .map(|millis| RateMeter::new(Duration::from_millis(millis), now)),
             source_count: 0,
             divided_rate: 0.0,
             due_at: now,
@@ -75,6 +82,14 @@ impl Division {
     /// Returns the fraction of each source's recent low-rate input for which `limit` has room.
     pub fn compute_low_rate_gain(&self, limit: f64) -> f64 {
         (MAX_LOW_RATE_FRACTION * limit / self.get_low_rate()).min(1.0)
+    }
+
+    /// See [`Downlink::reserve_input`](super::Downlink::reserve_input).
+    pub fn reserve_input(&mut self, wire_bytes: f64, now: Instant) {
+        for meter in &mut self.reserved_rates {
+            meter.record_amount(wire_bytes, now);
+        }
+        self.due_at = self.due_at.min(now + DIVISION_INTERVAL / 5);
     }
 
     pub fn is_due(&self, limit: f64, now: Instant) -> bool {
@@ -111,7 +126,14 @@ impl Division {
         self.source_count = claims.len();
         let surge_rate = (link_low_rate - self.get_low_rate()).max(0.0) * f64::from(self.has_queue);
         let low_rate = self.get_low_rate() + SURGE_GAIN * surge_rate;
-        let bulk_rate = limit - low_rate.min(MAX_LOW_RATE_FRACTION * limit);
+        // `low_rate` includes a steady rate of reservations, so only their increase counts.
+        let [recent_rate, earlier_rate] = self
+            .reserved_rates
+            .each_ref()
+            .map(|meter| meter.get_rate(now));
+        let reserved_rate = (recent_rate - earlier_rate).max(0.0);
+        let bulk_rate = (limit - low_rate.min(MAX_LOW_RATE_FRACTION * limit) - reserved_rate)
+            .max(MIN_BULK_FRACTION * limit);
         let shares = divide_rate(bulk_rate, &claims);
         let total_rate = shares[..total_count].iter().sum();
         let mut shares = shares.into_iter();
@@ -192,6 +214,29 @@ mod tests {
         assert!(
             quiet_share > 0.95 && queued_share < 0.6,
             "bulk has {quiet_share} and {queued_share} of the limit"
+        );
+    }
+
+    #[test]
+    fn bulk_yields_at_once_to_a_burst_of_reservations_but_not_to_a_steady_rate() {
+        let mut now = Instant::now();
+        let mut division = Division::new(1, now);
+        let claims = LinkClaims {
+            claims: vec![(0, CLAIM)],
+            ..LinkClaims::default()
+        };
+        division.record_claims(0, claims, now);
+        let mut compute_share = |reserved_bytes| {
+            now += DIVISION_INTERVAL;
+            division.reserve_input(reserved_bytes, now);
+            division.divide_limit(LIMIT, None, 0.0, |_| false, now);
+            division.take_shares(0).unwrap().total_rate / LIMIT
+        };
+        let steady_share = (0..200).map(|_| compute_share(10e3)).last().unwrap();
+        let shares = [steady_share, compute_share(200e3), compute_share(10e6)];
+        assert!(
+            shares[0] > 0.97 && shares[1] < 0.6 && shares[2] > 0.09,
+            "{shares:?}"
         );
     }
 
