@@ -116,6 +116,11 @@ impl Uplink {
         self.state.lock().controller.get_saturated_rate()
     }
 
+    /// See [`RateController::get_suspected_rate`].
+    pub fn get_suspected_rate(&self) -> Option<u64> {
+        self.state.lock().controller.get_suspected_rate()
+    }
+
     /// See [`RateController::get_delay`].
     pub fn get_delay(&self) -> Duration {
         Duration::from_micros(self.delay_micros.load(Relaxed))

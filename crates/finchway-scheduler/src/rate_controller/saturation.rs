@@ -13,6 +13,8 @@ const MIN_INTERVAL_COUNT: u32 = 2;
 /// The result lasts this long for each saturated interval, up to `MAX_LIFETIME`.
 const LIFETIME_PER_INTERVAL: f64 = 2.0;
 const MAX_LIFETIME: f64 = 60.0;
+/// Low-rate traffic that nearly fills a line forms a queue every few seconds.
+const SUSPECTED_RATE_LIFETIME: f64 = 8.0;
 
 /// An interval is saturated if writes keep waiting while the throughput equals the rate of a queue
 /// that several links shared. One slow peer gives no such queue, and foreign delay blocks no writes.
@@ -27,11 +29,29 @@ pub(super) struct SaturationDetector {
     saturated_interval_count: u32,
     saturated_rate: Option<f64>,
     expires_at: f64,
+    /// The lowest rate of a shared queue that no throughput has refuted, and when a queue last had it.
+    suspected_rate: Option<(f64, f64)>,
 }
 
 impl SaturationDetector {
     pub fn get_rate(&self) -> Option<f64> {
         self.saturated_rate
+    }
+
+    pub fn get_suspected_rate(&self) -> Option<f64> {
+        self.suspected_rate.map(|(rate, _)| rate)
+    }
+
+    /// Takes a shared queue as soon as it is found. Short bursts into a shaper give far too high a `rate`.
+    pub fn record_suspected_rate(&mut self, rate: f64) {
+        if (self.get_suspected_rate()).is_none_or(|lowest| rate < lowest * MAX_RATE_RATIO) {
+            self.suspected_rate = Some((rate, self.start.sent_at));
+        }
+    }
+
+    /// Takes the recent rate of acknowledged bytes.
+    pub fn record_delivery(&mut self, delivered_rate: f64) {
+        (self.suspected_rate).take_if(|(rate, _)| delivered_rate > *rate * MAX_RATE_RATIO);
     }
 
     /// During overload, a queue sometimes appears to be that of one link. It is then ignored.
@@ -43,7 +63,7 @@ impl SaturationDetector {
 
     /// Records that the latest queue may be at a few peers after all.
     pub fn discard_queue(&mut self) {
-        self.queue_rate = None;
+        (self.queue_rate, self.suspected_rate) = (None, None);
     }
 
     pub fn record_blocked_write(&mut self, time: f64) {
@@ -60,6 +80,7 @@ impl SaturationDetector {
         }
         let throughput = (pacer.charged_bytes - self.start.charged_bytes) / duration;
         self.start = pacer;
+        (self.suspected_rate).take_if(|(_, time)| pacer.sent_at > *time + SUSPECTED_RATE_LIFETIME);
         if std::mem::take(&mut self.block_count) >= MIN_BLOCK_COUNT
             && let Some(rate) = self.queue_rate
             && (rate / MAX_RATE_RATIO..rate * MAX_RATE_RATIO).contains(&throughput)

@@ -62,11 +62,28 @@ fn only_a_queue_that_no_link_bypasses_limits_urgent_writes() {
 }
 
 #[test]
+fn first_queue_shows_a_slower_line_until_traffic_refutes_it() {
+    for mut line in create_settled_lines(20.0) {
+        run_with_demand(&mut line, 10, |_| MBIT);
+        line.link_rate = 5.0 * MBIT;
+        run_with_demand(&mut line, 1, |_| 5.5 * MBIT);
+        let controller = &line.senders[0].controller;
+        let rate = controller.get_suspected_rate().unwrap() as f64 / MBIT;
+        assert!((4.0..6.0).contains(&rate), "{rate}");
+
+        line.link_rate = 20.0 * MBIT;
+        run_with_demand(&mut line, 4, |_| 10.0 * MBIT);
+        assert_eq!(line.senders[0].controller.get_suspected_rate(), None);
+    }
+}
+
+#[test]
 fn one_slow_peer_does_not_saturate_the_uplink() {
     for seed in 0..5 {
         let mut line = Simulation::new(2.0, 20, seed);
         line.has_single_queued_link = true;
         assert_eq!(run_with_demand(&mut line, 20, |_| 3.0 * MBIT), 0);
+        assert_eq!(line.senders[0].controller.get_suspected_rate(), None);
     }
 }
 
@@ -87,6 +104,7 @@ fn few_slow_clients_do_not_limit_admission() {
     for (client_count, seed) in [(2, 0), (2, 1), (3, 2), (8, 3)] {
         let (line, saturated_ms) = overload_clients(client_count, true, seed);
         assert_eq!((saturated_ms, line.get_capacity()), (0, None));
+        assert_eq!(line.senders[0].controller.get_suspected_rate(), None);
     }
 }
 
