@@ -30,7 +30,7 @@ use self::{
     capacity::{Capacity, MIN_ASSUMED_RATE},
     flow_table::FlowTable,
     ledger::{Ledger, Usage},
-    policy::{MAX_DESCRIPTORS_PER_CIRCUIT, Refusal, RefusalScope, RequestClass},
+    policy::{MAX_DESCRIPTORS_PER_CIRCUIT, Refusal, RefusalScope, RequestClass, START_BYTES},
 };
 pub use self::{
     capacity::{Limit, MIN_FLOW_BUFFER_BYTES},
@@ -421,6 +421,11 @@ impl Admission {
         state
             .ledger
             .record_decision(&capacity, &usage, class, decision, now);
+        if class.get_paced_role().is_some() && decision.is_ok() {
+            self.data_path
+                .get_downlink()
+                .reserve_input(START_BYTES, now);
+        }
         decision.map(|()| create_leases(&state.ledger))
     }
 
@@ -436,14 +441,17 @@ impl Admission {
     ) -> (Capacity, Usage) {
         let (load, uplink) = (self.data_path.get_load(), self.data_path.get_uplink());
         let uplink_rate = uplink.get_capacity();
-        let saturated_rate = uplink.get_saturated_rate();
+        let (saturated_rate, suspected_rate) =
+            (uplink.get_saturated_rate(), uplink.get_suspected_rate());
         let capacity = Capacity {
             uplink_rate,
             saturated_rate,
+            suspected_rate,
             proven_rate: (state.is_limited_to_proven_rate && uplink_rate.is_none()).then(|| {
                 // A queue at one peer lowers the pacing rate, but not what a test has proved.
                 let tested_rate = state.line_rates.map_or(0, |rates| rates.uplink.rate);
-                (uplink.get_rate()).max(tested_rate.min(saturated_rate.unwrap_or(u64::MAX)))
+                let shared_rate = saturated_rate.or(suspected_rate.map(|suspected| suspected.rate));
+                (uplink.get_rate()).max(tested_rate.min(shared_rate.unwrap_or(u64::MAX)))
             }),
             is_tested: state.line_rates.is_some(),
             downlink_rate: state.line_rates.map_or(0, |rates| rates.downlink.rate),

@@ -8,8 +8,8 @@ use std::{
 };
 
 use finchway_scheduler::{
-    AckDelay, DelaySample, InputLimit, Pacer, RateController, SchedulerKind, TICK, TestedRate,
-    Urgency,
+    AckDelay, DelaySample, InputLimit, Pacer, RateController, SchedulerKind, SuspectedRate, TICK,
+    TestedRate, Urgency,
 };
 use parking_lot::Mutex;
 
@@ -117,7 +117,7 @@ impl Uplink {
     }
 
     /// See [`RateController::get_suspected_rate`].
-    pub fn get_suspected_rate(&self) -> Option<u64> {
+    pub fn get_suspected_rate(&self) -> Option<SuspectedRate> {
         self.state.lock().controller.get_suspected_rate()
     }
 

@@ -3,6 +3,7 @@
 //! `docs/limits.md` lists the rules, and `journal/admission.md` has the measurements behind them.
 
 use finchway_protocol::reason::RefusalReason;
+use finchway_scheduler::SuspectedRate;
 use finchway_transport::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, STREAM_STATE_BYTES};
 
 use super::ledger::Usage;
@@ -70,6 +71,8 @@ pub struct Capacity {
     pub uplink_rate: Option<u64>,
     /// The throughput of an uplink that is full, whose `uplink_rate` may be unknown or outdated.
     pub saturated_rate: Option<u64>,
+    /// The rate of a recent queue in the uplink. It limits low-rate traffic before the uplink is full.
+    pub suspected_rate: Option<SuspectedRate>,
     /// A lower bound of a relay's uplink, while there is no `uplink_rate`.
     pub proven_rate: Option<u64>,
     /// A test of the line has given `proven_rate`, so the line may be no faster.
@@ -101,6 +104,7 @@ impl Capacity {
     pub fn ignore_saturation(self) -> Self {
         Self {
             saturated_rate: None,
+            suspected_rate: None,
             ..self
         }
     }

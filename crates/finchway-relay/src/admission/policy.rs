@@ -38,7 +38,7 @@ const STANDBY_RESERVE_PERCENT: usize = 10;
 const MOVE_RESERVE_PERCENT: usize = 50;
 
 /// The low-rate traffic of a new circuit's first second: its build, a standby's, a spare's, and an exchange.
-const START_BYTES: u64 = 10_000;
+pub const START_BYTES: u64 = 10_000;
 /// The low-rate load that a new circuit is assumed to add, in bytes per second. With 3,584, a burst of
 /// chats that did not fit added 170 to 220 ms to admitted ones, instead of 50 to 80.
 const ASSUMED_SESSION_RATE: u64 = 5000;
@@ -482,9 +482,18 @@ pub fn find_overload(capacity: &Capacity, usage: &Usage) -> Option<RefusalReason
     // full uplink dips although their demand has not.
     let divisor = if usage.had_recent_overload { 2 } else { 1 };
     let saturated_rate = capacity.saturated_rate.map(|rate| rate / divisor);
-    let rates = [capacity.uplink_rate, saturated_rate];
-    let max_rate = (rates.into_iter().flatten().min())
-        .map_or(u64::MAX, |rate| rate / 100 * MAX_LOW_RATE_PERCENT);
+    let suspected =
+        (capacity.suspected_rate).filter(|queue| capacity.is_below_capacity(queue.rate));
+    let [max_lasting_rate, max_rate] =
+        [suspected.filter(|queue| queue.is_lasting), suspected].map(|queue| {
+            let rates = [
+                capacity.uplink_rate,
+                saturated_rate,
+                queue.map(|queue| queue.rate),
+            ];
+            (rates.into_iter().flatten().min())
+                .map_or(u64::MAX, |rate| rate / 100 * MAX_LOW_RATE_PERCENT)
+        });
     let load = &usage.load;
     // The builds of a burst of new circuits are no lasting load.
     let start_count = (usage.starting_circuits.get_used_count() + usage.previous_start_count)
@@ -495,7 +504,7 @@ pub fn find_overload(capacity: &Capacity, usage: &Usage) -> Option<RefusalReason
         Some(RefusalReason::Descriptors)
     } else if load.event_loop_lag > MAX_EVENT_LOOP_LAG {
         Some(RefusalReason::EventLoopLag)
-    } else if lasting_rate > max_rate {
+    } else if lasting_rate > max_lasting_rate {
         Some(RefusalReason::InteractiveLoad)
     } else if load.interactive_rate > max_rate {
         Some(RefusalReason::InteractiveBurst)

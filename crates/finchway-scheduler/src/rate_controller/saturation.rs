@@ -15,6 +15,23 @@ const LIFETIME_PER_INTERVAL: f64 = 2.0;
 const MAX_LIFETIME: f64 = 60.0;
 /// Low-rate traffic that nearly fills a line forms a queue every few seconds.
 const SUSPECTED_RATE_LIFETIME: f64 = 8.0;
+/// In light traffic, changes of delay caused rates that were refuted within a second.
+const MIN_LASTING_DURATION: f64 = 2.0;
+
+/// The rate of a recent queue that several links shared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SuspectedRate {
+    pub rate: u64,
+    /// Traffic has had time to refute it.
+    pub is_lasting: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct SuspectedQueue {
+    rate: f64,
+    first_found_at: f64,
+    last_found_at: f64,
+}
 
 /// An interval is saturated if writes keep waiting while the throughput equals the rate of a queue
 /// that several links shared. One slow peer gives no such queue, and foreign delay blocks no writes.
@@ -29,8 +46,8 @@ pub(super) struct SaturationDetector {
     saturated_interval_count: u32,
     saturated_rate: Option<f64>,
     expires_at: f64,
-    /// The lowest rate of a shared queue that no throughput has refuted, and when a queue last had it.
-    suspected_rate: Option<(f64, f64)>,
+    /// The slowest recent queue whose rate no traffic has refuted.
+    suspected_queue: Option<SuspectedQueue>,
 }
 
 impl SaturationDetector {
@@ -38,20 +55,30 @@ impl SaturationDetector {
         self.saturated_rate
     }
 
-    pub fn get_suspected_rate(&self) -> Option<f64> {
-        self.suspected_rate.map(|(rate, _)| rate)
+    pub fn get_suspected_rate(&self, time: f64) -> Option<SuspectedRate> {
+        self.suspected_queue.map(|queue| SuspectedRate {
+            rate: queue.rate as u64,
+            is_lasting: time >= queue.first_found_at + MIN_LASTING_DURATION,
+        })
     }
 
     /// Takes a shared queue as soon as it is found. Short bursts into a shaper give far too high a `rate`.
-    pub fn record_suspected_rate(&mut self, rate: f64) {
-        if (self.get_suspected_rate()).is_none_or(|lowest| rate < lowest * MAX_RATE_RATIO) {
-            self.suspected_rate = Some((rate, self.start.sent_at));
-        }
+    pub fn record_suspected_rate(&mut self, rate: f64, time: f64) {
+        let first_found_at = match self.suspected_queue {
+            Some(queue) if rate > queue.rate * MAX_RATE_RATIO => return,
+            Some(queue) if rate > queue.rate / MAX_RATE_RATIO => queue.first_found_at,
+            _ => time,
+        };
+        self.suspected_queue = Some(SuspectedQueue {
+            rate,
+            first_found_at,
+            last_found_at: time,
+        });
     }
 
     /// Takes the recent rate of acknowledged bytes.
     pub fn record_delivery(&mut self, delivered_rate: f64) {
-        (self.suspected_rate).take_if(|(rate, _)| delivered_rate > *rate * MAX_RATE_RATIO);
+        (self.suspected_queue).take_if(|queue| delivered_rate > queue.rate * MAX_RATE_RATIO);
     }
 
     /// During overload, a queue sometimes appears to be that of one link. It is then ignored.
@@ -63,7 +90,7 @@ impl SaturationDetector {
 
     /// Records that the latest queue may be at a few peers after all.
     pub fn discard_queue(&mut self) {
-        (self.queue_rate, self.suspected_rate) = (None, None);
+        (self.queue_rate, self.suspected_queue) = (None, None);
     }
 
     pub fn record_blocked_write(&mut self, time: f64) {
@@ -80,7 +107,8 @@ impl SaturationDetector {
         }
         let throughput = (pacer.charged_bytes - self.start.charged_bytes) / duration;
         self.start = pacer;
-        (self.suspected_rate).take_if(|(_, time)| pacer.sent_at > *time + SUSPECTED_RATE_LIFETIME);
+        (self.suspected_queue)
+            .take_if(|queue| pacer.sent_at > queue.last_found_at + SUSPECTED_RATE_LIFETIME);
         if std::mem::take(&mut self.block_count) >= MIN_BLOCK_COUNT
             && let Some(rate) = self.queue_rate
             && (rate / MAX_RATE_RATIO..rate * MAX_RATE_RATIO).contains(&throughput)

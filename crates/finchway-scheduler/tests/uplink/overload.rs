@@ -68,8 +68,12 @@ fn first_queue_shows_a_slower_line_until_traffic_refutes_it() {
         line.link_rate = 5.0 * MBIT;
         run_with_demand(&mut line, 1, |_| 5.5 * MBIT);
         let controller = &line.senders[0].controller;
-        let rate = controller.get_suspected_rate().unwrap() as f64 / MBIT;
-        assert!((4.0..6.0).contains(&rate), "{rate}");
+        let suspected = controller.get_suspected_rate().unwrap();
+        let rate = suspected.rate as f64 / MBIT;
+        assert!(
+            (4.0..6.0).contains(&rate) && !suspected.is_lasting,
+            "{suspected:?}"
+        );
 
         line.link_rate = 20.0 * MBIT;
         run_with_demand(&mut line, 4, |_| 10.0 * MBIT);

@@ -2,6 +2,7 @@ use std::time::Instant;
 
 use CircuitPurpose::{Normal, Resume, Standby};
 use RefusalReason::*;
+use finchway_scheduler::SuspectedRate;
 use finchway_transport::Load;
 
 use super::*;
@@ -26,6 +27,7 @@ impl Node {
             capacity: Capacity {
                 uplink_rate: None,
                 saturated_rate: None,
+                suspected_rate: None,
                 proven_rate: None,
                 is_tested: false,
                 downlink_rate: 0,
@@ -520,6 +522,25 @@ fn uplink_of_a_known_capacity_admits_new_users_as_soon_as_an_excess_has_ended() 
     for (rate, expected) in [(90_000, Some(InteractiveLoad)), (55_000, None)] {
         node.set_interactive_rate(rate);
         assert_eq!(node.find_circuit_refusal(Normal), expected);
+    }
+}
+
+#[test]
+fn first_queue_of_a_slowed_line_limits_the_low_rate_load_of_new_users() {
+    let mut node = Node::new();
+    node.capacity.uplink_rate = Some(2_500_000);
+    for (rate, is_lasting, purpose, expected) in [
+        (150_000, true, Normal, None),
+        (200_000, true, Resume, None),
+        (200_000, false, Normal, Some(InteractiveBurst)),
+        (200_000, true, Normal, Some(InteractiveLoad)),
+    ] {
+        node.capacity.suspected_rate = Some(SuspectedRate {
+            rate: 250_000,
+            is_lasting,
+        });
+        node.set_interactive_rate(rate);
+        assert_eq!(node.find_circuit_refusal(purpose), expected);
     }
 }
 
