@@ -31,6 +31,7 @@ const MAX_DEBT: f64 = 0.05;
 
 /// The seconds of the downlink that a turn opens at least. Each turn costs the uplink one or two ACKs.
 const STEP_DURATION: f64 = 0.001;
+const MIN_STEP_BYTES: usize = 3 * SEGMENT_PAYLOAD_BYTES;
 
 /// Among many transfers, a step is only each one's input in these seconds, down to a first window.
 /// Its bytes wait for the circuit, so larger steps would fill `max_queue_memory`.
@@ -218,8 +219,14 @@ impl WindowBudget {
     pub fn get_step_bytes(&self) -> usize {
         ((self.rate * STEP_DURATION) as usize)
             .min(self.compute_round_bytes())
-            .max(self.get_burst_bytes().min(3 * SEGMENT_PAYLOAD_BYTES))
+            .max(self.get_burst_bytes().min(MIN_STEP_BYTES))
             .min(DEFAULT_WINDOW_BYTES)
+    }
+
+    /// Returns whether the line is loaded, and so slow that [`MIN_STEP_BYTES`] exceed [`STEP_DURATION`]. A flight
+    /// that arrives outside its scheduled time then queues for milliseconds.
+    pub fn has_coarse_steps(&self) -> bool {
+        self.is_measured && self.is_loaded && self.rate * STEP_DURATION < MIN_STEP_BYTES as f64
     }
 
     /// Returns the most that a turn opens, unless the line proves faster than the rate.

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_scheduler::{TcpSample, priority::FlowId};
+use finchway_scheduler::{DELAYED_ACK_TIMEOUT, TcpSample, priority::FlowId};
 
 use super::{
     SEGMENT_PAYLOAD_BYTES, Transfer,
@@ -78,6 +78,8 @@ pub(super) struct ServerFlow {
     pub loss_check_at: Option<Instant>,
     /// Until when the unread bytes wait for more to arrive.
     pub read_at: Option<Instant>,
+    /// Until when they wait for their turn without a peek: see [`Self::defer_peek`].
+    pub peek_at: Option<Instant>,
     /// The bytes by which the turn that is due opens the window.
     pub grant_bytes: Option<usize>,
     /// That turn waits until this time, so that its flight meets no other.
@@ -132,6 +134,7 @@ impl ServerFlow {
             timer_at: None,
             loss_check_at: None,
             read_at: None,
+            peek_at: None,
             grant_bytes: None,
             turn_at: None,
             narrowed_bytes: None,
@@ -212,6 +215,15 @@ impl ServerFlow {
     /// Returns whether the unread bytes still wait for more. That wait lasts for `duration`.
     pub fn defer_read(&mut self, duration: Duration, now: Instant) -> bool {
         now < *self.read_at.get_or_insert(now + duration)
+    }
+
+    /// Returns whether a transfer's unread bytes still wait for their turn without a peek. A peek sends the pending
+    /// ACK, and Linux would announce the turn's window only with the next arrival, outside the flight's schedule.
+    /// After [`DELAYED_ACK_TIMEOUT`], Linux sends that ACK anyway.
+    pub fn defer_peek(&mut self, now: Instant) -> bool {
+        self.state == FlowState::Receiving
+            && self.answer_bytes > MAX_FIRST_ANSWER_BYTES
+            && now < *self.peek_at.get_or_insert(now + DELAYED_ACK_TIMEOUT)
     }
 
     /// Call when a window opens. If it is narrowed, and the server does not use it, it is restored.

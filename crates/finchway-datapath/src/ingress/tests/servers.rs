@@ -84,6 +84,51 @@ fn turns_of_low_rate_streams_let_no_overdue_turn_pass_the_budget() {
     assert!(keys.iter().all(|&key| exit.streams[key].received_bytes > 0));
 }
 
+/// Returns an exit of 5 Mbit/s with `count` long downloads from 100 ms away.
+fn create_slow_exit(count: usize) -> Exit {
+    let mut exit = Exit::with_privilege(true);
+    exit.set_rate(RATE / 4.0, RATE / 4.0);
+    exit.line_rate /= 4.0;
+    (0..count).for_each(|_| _ = exit.send_request(100, ENDLESS));
+    exit
+}
+
+/// Returns the peeks and the turns of all streams in `milliseconds`.
+fn count_reads(exit: &mut Exit, milliseconds: usize) -> (usize, usize) {
+    for key in exit.streams.collect_key_slice(0, 1) {
+        (exit.streams[key].peek_count, exit.streams[key].turn_count) = (0, 0);
+    }
+    exit.run_for(milliseconds);
+    (exit.streams.iter()).fold((0, 0), |(peek_count, turn_count), (_, stream)| {
+        (
+            peek_count + stream.peek_count,
+            turn_count + stream.turn_count,
+        )
+    })
+}
+
+#[test]
+fn no_peek_sends_the_ack_that_a_turn_needs_on_a_slow_line() {
+    let mut exit = create_slow_exit(3);
+    exit.run_for(3000);
+    let (peek_count, turn_count) = count_reads(&mut exit, 3000);
+    assert!(
+        peek_count < turn_count / 2,
+        "{peek_count} peeks and {turn_count} turns"
+    );
+}
+
+#[test]
+fn data_does_not_wait_for_a_late_turn_on_a_slow_line() {
+    let mut exit = create_slow_exit(40);
+    exit.run_for(10_000);
+    let (peek_count, turn_count) = count_reads(&mut exit, 3000);
+    assert!(
+        peek_count > turn_count / 2,
+        "{peek_count} peeks and {turn_count} turns"
+    );
+}
+
 #[test]
 fn a_near_server_shares_the_line_with_distant_ones() {
     check_near_and_distant_servers(Exit::with_privilege(true), 25.0);
