@@ -103,6 +103,7 @@ pub(super) struct WindowBudget {
     rate: f64,
     is_loaded: bool,
     is_measured: bool,
+    is_limiting: bool,
     has_waiting_turns: bool,
     /// The node's input from links, and the mean number of its servers that send bulk.
     link_rate: f64,
@@ -154,6 +155,7 @@ impl WindowBudget {
             rate,
             is_loaded: false,
             is_measured: false,
+            is_limiting: false,
             has_waiting_turns: false,
             link_rate: 0.0,
             transfer_count: 0.0,
@@ -168,6 +170,11 @@ impl WindowBudget {
         self.is_measured
     }
 
+    /// Returns [`SharedBucket::is_limiting`] as of the latest [`Self::set_rate`].
+    pub fn is_limiting(&self) -> bool {
+        self.is_limiting
+    }
+
     pub fn is_loaded(&self) -> bool {
         self.is_loaded
     }
@@ -176,6 +183,7 @@ impl WindowBudget {
         (self.rate, self.is_measured, self.is_loaded) = (rate, is_measured, is_loaded);
         let shared = &mut *self.shared.lock();
         (shared.rate, shared.is_measured) = (rate, is_measured);
+        self.is_limiting = shared.is_limiting(now);
         // A rate that is only a guess must not slow a single fetch down.
         shared.extra_depth = f64::from(!(is_measured || is_loaded)) * DEFAULT_WINDOW_BYTES as f64;
         shared.update_rate(now);

@@ -352,7 +352,7 @@ impl ServerFlow {
         );
         let max_arrival_bytes = std::mem::take(&mut self.max_arrival_bytes);
         let max_bytes = burst_bytes.max(if budget.is_measured() && budget.is_loaded() {
-            (buffer.get_unread_bytes() + SEGMENT_PAYLOAD_BYTES).min(GROWING_TURN_BYTES)
+            compute_growing_turn(buffer.get_unread_bytes(), budget.is_limiting())
         } else {
             // What arrives in one iteration of the event loop shows how fast the downlink is at least.
             2 * max_arrival_bytes
@@ -392,6 +392,19 @@ impl ServerFlow {
         (self.window.get_bytes())
             .saturating_sub(buffer.get_open_bytes() + count_surplus_bytes(unsent_bytes))
     }
+}
+
+/// Returns the most that a turn opens on a slow line after it has read `unread_bytes`: one segment more.
+///
+/// Since Linux 7.1, a window stays up to a segment below its buffer, and so ends in a short segment. Unless that
+/// counts as a whole one, the window never grows. While the budget `is_limiting`, growth would only add delay.
+fn compute_growing_turn(unread_bytes: usize, is_limiting: bool) -> usize {
+    let unit_bytes = if is_limiting {
+        1
+    } else {
+        SEGMENT_PAYLOAD_BYTES
+    };
+    (unread_bytes.next_multiple_of(unit_bytes) + SEGMENT_PAYLOAD_BYTES).min(GROWING_TURN_BYTES)
 }
 
 /// Returns the window for the whole segments of `byte_count`, and for one at least.

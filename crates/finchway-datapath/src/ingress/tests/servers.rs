@@ -6,7 +6,9 @@ use super::server_model::{ENDLESS, Exit, RATE};
 use crate::{
     ingress::{
         SEGMENT_PAYLOAD_BYTES,
-        receive_buffer::{FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, RESTORING_WINDOW_BYTES},
+        receive_buffer::{
+            FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, RESTORING_WINDOW_BYTES, ReceiveBuffer,
+        },
     },
     memory::MemoryPressure,
 };
@@ -127,6 +129,21 @@ fn data_does_not_wait_for_a_late_turn_on_a_slow_line() {
         peek_count > turn_count / 2,
         "{peek_count} peeks and {turn_count} turns"
     );
+}
+
+#[test]
+fn a_window_that_ends_in_a_short_segment_grows_unless_turns_wait_for_the_budget() {
+    for (download_count, expected_segment_count) in [(0, 3), (10, 2)] {
+        let mut exit = create_slow_exit(download_count);
+        exit.run_for(3000);
+        let key = exit.open_stream(20);
+        let mut buffer = ReceiveBuffer::default();
+        buffer.record_unread_bytes(SEGMENT_PAYLOAD_BYTES + 472);
+        let flow = exit.streams[key].input.flow.as_mut().unwrap();
+        let (budget, share) = (&exit.servers.budget, (usize::MAX, Duration::ZERO));
+        let grant_bytes = flow.compute_grant(&buffer, 0, budget, share, exit.now);
+        assert_eq!(grant_bytes / SEGMENT_PAYLOAD_BYTES, expected_segment_count);
+    }
 }
 
 #[test]
