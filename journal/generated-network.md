@@ -213,6 +213,8 @@ Such exchanges had a p99 of 90 ms, and the others of that period 63.
 
 ## What stands in the way
 
+[Window announcements](window-announcements.md) has a newer trace, and a change that leaves that curve.
+
 - **Delay and goodput now trade against each other at the exit's downlink.** Scheduling flights at 82% of the limit in place of 95% took about 3 ms from each of its two crossings, and 5% from the downloads.
   Chat's answers take a tenth of that line, arrive unpaced, and come too late for a distant server's turn to yield. A turn of three segments is itself 7 ms.
 - **Linux announces a window only with the ACK of an arrival**, so an exit cannot pace a server in steps smaller than the flights that reach it.
