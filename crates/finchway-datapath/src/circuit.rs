@@ -2,6 +2,7 @@
 //! to different engines. Where a circuit ends, a multiplexer connects its channel to streams.
 
 pub(crate) mod answer_surge;
+pub(crate) mod bulk_window;
 pub(crate) mod cell_queue;
 pub(crate) mod channel;
 pub(crate) mod input_filter;

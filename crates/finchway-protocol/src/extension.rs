@@ -32,6 +32,8 @@ pub enum Extension {
     Busy = 20,
     /// Of a circuit: [`StreamMessage::Connected`](crate::message::StreamMessage::Connected).
     ConnectedAddress = 21,
+    /// Of a circuit: [`Message::DownlinkOverload`](crate::message::Message::SmallCells).
+    DownlinkOverload = 25,
     /// Of a link: [`Frame::DeliveryRequest`](crate::frame::Frame::DeliveryRequest), and the answer to it.
     Delivery = 28,
 }
@@ -54,9 +56,11 @@ impl Extension {
                 ExtensionScope::Link
             }
             Self::Busy => ExtensionScope::Join,
-            Self::MoveRequest | Self::HiddenServices | Self::Datagrams | Self::ConnectedAddress => {
-                ExtensionScope::Circuit
-            }
+            Self::MoveRequest
+            | Self::HiddenServices
+            | Self::Datagrams
+            | Self::ConnectedAddress
+            | Self::DownlinkOverload => ExtensionScope::Circuit,
         }
     }
 

@@ -367,6 +367,7 @@ mod tests {
             Extension::HiddenServices,
             Extension::Datagrams,
             Extension::ConnectedAddress,
+            Extension::DownlinkOverload,
         ]);
         for (offered, supported, expected) in
             [(all, all, shared), (all, none, none), (none, all, none)]

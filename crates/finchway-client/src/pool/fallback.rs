@@ -6,7 +6,7 @@ use finchway_protocol::hop::HopRole;
 
 use super::{
     event::{CircuitId, StreamId},
-    group::{Group, GroupKind, MAX_STREAM_COUNT, PathId},
+    group::{Group, MAX_STREAM_COUNT, PathId},
     state::State,
     stream::Stream,
 };
@@ -40,8 +40,7 @@ pub fn select_circuit(state: &State, stream: &Stream, group: &Group) -> Option<C
             .iter_path(group.path_id)
             .filter_map(|(_, other)| {
                 let id = get_usable_primary(other)?;
-                let mixes_classes =
-                    (other.kind == GroupKind::Bulk) != (group.kind == GroupKind::Bulk);
+                let mixes_classes = other.kind.is_for_transfers() != group.kind.is_for_transfers();
                 Some((mixes_classes, state.streams.count_attached(id), id))
             });
         candidates.min().map(|(.., id)| id)

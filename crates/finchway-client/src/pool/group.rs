@@ -41,8 +41,16 @@ pub enum GroupKind {
     General,
     /// Carries one long transfer.
     Bulk,
+    /// Takes some of a crowd of slow transfers over another route.
+    SharedBulk,
     /// Takes the low-rate streams that short transfers delay in a general group.
     LowRate,
+}
+
+impl GroupKind {
+    pub fn is_for_transfers(self) -> bool {
+        matches!(self, Self::Bulk | Self::SharedBulk)
+    }
 }
 
 pub struct Group {
@@ -61,6 +69,8 @@ pub struct Group {
     is_retired: bool,
     /// When the circuit was last known to have a queue of bulk cells.
     congested_at: Option<Instant>,
+    /// When a stream last joined one that had been alone, and so had no limit on its queue.
+    shared_at: Option<Instant>,
     streams: BTreeSet<StreamId>,
     /// Includes the streams that have left.
     total_stream_count: u64,
@@ -87,6 +97,7 @@ impl Group {
             builds: BuildSet::new(now),
             is_retired: false,
             congested_at: None,
+            shared_at: None,
             streams: BTreeSet::new(),
             total_stream_count: 0,
             standby_time: now,
@@ -117,6 +128,9 @@ impl Group {
         if is_first {
             (self.standby_time, self.priority) = (now + STANDBY_DELAY, Priority::Open);
             self.circuits.reset_history();
+        }
+        if self.streams.len() == 2 && now >= self.standby_time {
+            self.shared_at = Some(now);
         }
         is_first
     }
@@ -152,6 +166,11 @@ impl Group {
             false => CONGESTION_DURATION,
         };
         self.congested_at.is_some_and(|time| now - time < duration)
+    }
+
+    /// Returns whether the circuit's ends have limited its queue, as they do while streams share it.
+    pub fn has_bounded_queue(&self, now: Instant) -> bool {
+        (self.shared_at).is_none_or(|time| now - time >= CONGESTION_DURATION)
     }
 
     /// Returns whether the cells in the circuit can belong to more than one stream.
@@ -255,7 +274,7 @@ impl Group {
                 .collect(),
             is_resume: priority.is_resume(),
             is_standby,
-            prefers_low_latency: !is_standby && self.kind != GroupKind::Bulk,
+            prefers_low_latency: !is_standby && !self.kind.is_for_transfers(),
             detours: match !is_standby || self.circuits.needs_detour_standby() {
                 true => &self.detours,
                 false => &[],
@@ -269,7 +288,7 @@ impl Group {
             GroupKind::Spare => CircuitState::Spare,
             _ if self.is_retired => CircuitState::Retired,
             _ if self.streams.is_empty() => CircuitState::Idle,
-            GroupKind::Bulk => CircuitState::Bulk,
+            GroupKind::Bulk | GroupKind::SharedBulk => CircuitState::Bulk,
             GroupKind::General | GroupKind::LowRate => CircuitState::Active,
         };
         let primary = (self.circuits.get_primary())

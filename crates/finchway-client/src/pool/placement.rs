@@ -1,12 +1,12 @@
 //! Assigns each stream to a far end and a group, and separates streams that delay each other.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use finchway_protocol::reason::ResetReason;
 
 use super::{
     event::StreamId,
-    group::{GroupId, GroupKind, MAX_STREAM_COUNT, PathId},
+    group::{Group, GroupId, GroupKind, MAX_STREAM_COUNT, PathId},
     paths,
     state::{State, Timer},
     stream::Stream,
@@ -16,6 +16,13 @@ use crate::{destination::Destination, error::StreamError, route::FarEnd};
 
 /// A stream that is blocked twice within this time gets a new circuit. Any other may have a queue too.
 const REPEATED_BLOCKING_INTERVAL: Duration = Duration::from_secs(2);
+
+/// More slow or blocked streams of one path are their own bottleneck. Each further circuit would add a
+/// queue, and take its rate from the others. See `journal/bounded-queues.md`.
+const MAX_SEPARATED_STREAM_COUNT: usize = 16;
+
+/// In bytes per second. A circuit with one stream queues about 100 kB, so a slower one takes over 3 s.
+const MIN_CIRCUIT_RATE: usize = 32 * 1024;
 
 /// Reassigns the streams of a retired group that its far end does not have.
 pub fn remove_unpinned_streams(state: &mut State, group_id: GroupId) {
@@ -99,7 +106,7 @@ fn select_exit(state: &mut State, id: StreamId, path_id: PathId) -> Result<FarEn
 }
 
 /// Prefers a group of `kind` that has streams, then an idle one. Only a stream without a circuit
-/// takes a congested one, because relays may refuse another.
+/// takes a congested one, because relays may refuse another, and a transfer that joins its crowd.
 fn join_group(state: &mut State, id: StreamId, path_id: PathId, far_end: FarEnd, kind: GroupKind) {
     let (stream, now) = (&state.streams[id], state.now);
     let current_id = stream.group_id;
@@ -115,14 +122,18 @@ fn join_group(state: &mut State, id: StreamId, path_id: PathId, far_end: FarEnd,
             (is_current && group.far_end == far_end)
                 || (has_room && group.accepts_stream(&far_end, kind))
         })
-        .filter(|(_, group)| stream.get_circuit_id().is_none() || !group.is_congested(now))
-        .filter(|(_, group)| !needs_new_circuit || group.circuits.get_primary().is_none())
+        .filter(|(_, group)| {
+            let avoids_queue = (stream.get_circuit_id().is_none() || !group.is_congested(now))
+                && (!needs_new_circuit || group.circuits.get_primary().is_none());
+            avoids_queue || (kind == GroupKind::SharedBulk && group.has_streams())
+        })
         .min_by_key(|(_, group)| {
             (
                 !group.circuits.has_healthy_primary(),
                 group.is_congested(now),
                 !group.has_streams(),
                 group.kind != kind,
+                Reverse(usize::from(group.is_congested(now)) * group.get_stream_count()),
             )
         })
         .map(|(group_id, _)| group_id);
@@ -130,7 +141,8 @@ fn join_group(state: &mut State, id: StreamId, path_id: PathId, far_end: FarEnd,
         let group_id = state.insert_group(path_id, far_end, kind);
         // Transfers spread over the routes. Another route would change a session's round trip.
         if let Some(current_id) = current_id.filter(|_| kind != GroupKind::Bulk) {
-            state.groups[group_id].rotation = state.groups[current_id].rotation;
+            state.groups[group_id].rotation =
+                state.groups[current_id].rotation + usize::from(kind == GroupKind::SharedBulk);
         }
         group_id
     });
@@ -174,20 +186,83 @@ pub fn separate_stream(state: &mut State, id: StreamId, kind: GroupKind) {
     let Some(group_id) = state.streams[id].group_id else {
         return;
     };
-    let now = state.now;
-    let group = &mut state.groups[group_id];
+    let group = &state.groups[group_id];
     // A slow download can pass for a low-rate stream beside its own bulk cells.
     if group.kind == kind || (kind == GroupKind::LowRate && !group.is_shared()) {
         return;
     }
-    if kind == GroupKind::Bulk && group.get_stream_count() == 1 {
-        group.kind = kind;
-    } else {
-        if kind == GroupKind::Bulk {
-            group.record_congestion(now);
-        }
-        change_group(state, id, group_id, kind);
+    match (kind, group.kind) {
+        // The first transfer of this group is alone only until the rest of its crowd has followed.
+        (GroupKind::Bulk, GroupKind::SharedBulk) => {}
+        (GroupKind::Bulk, _) => change_to_bulk_group(state, id, group_id),
+        _ => change_group(state, id, group_id, kind),
     }
+}
+
+fn change_to_bulk_group(state: &mut State, id: StreamId, group_id: GroupId) {
+    let group = &mut state.groups[group_id];
+    if group.get_stream_count() == 1 {
+        group.kind = GroupKind::Bulk;
+    } else {
+        group.record_congestion(state.now);
+        change_group(state, id, group_id, GroupKind::Bulk);
+    }
+}
+
+/// Gives a transfer that shares its circuit one of its own, unless all of the path's would then be
+/// too slow. Such a crowd is divided between two circuits, which fill both guards' lines.
+pub fn place_transfer(state: &mut State, id: StreamId, circuit_rate: u32, is_line_full: bool) {
+    let (group_id, now) = (find_attached_group(state, id), state.now);
+    let Some(group_id) = group_id.filter(|_| group_id == state.streams[id].group_id) else {
+        return;
+    };
+    state.groups[group_id].record_congestion(now);
+    let group = &state.groups[group_id];
+    let count_streams = |other: &Group| {
+        let has_transfers = other.kind.is_for_transfers() || other.is_congested(now);
+        usize::from(has_transfers) * other.get_stream_count()
+    };
+    let stream_count = sum_over_path(state, group.path_id, count_streams);
+    let circuit_count = sum_over_path(state, group.path_id, |other| count_streams(other).min(1));
+    // Relays give each circuit an equal rate, however many streams it has.
+    if circuit_rate as usize * circuit_count >= MIN_CIRCUIT_RATE * stream_count
+        || (stream_count <= MAX_SEPARATED_STREAM_COUNT && !is_line_full)
+        || group.kind == GroupKind::LowRate
+    {
+        return change_to_bulk_group(state, id, group_id);
+    }
+    let moved_count = sum_over_path(state, group.path_id, |other| {
+        usize::from(other.kind == GroupKind::SharedBulk) * other.get_stream_count()
+    });
+    if group.kind == GroupKind::General
+        && !is_line_full
+        && group.get_stream_count() > moved_count + 1
+    {
+        change_group(state, id, group_id, GroupKind::SharedBulk);
+    }
+}
+
+fn sum_over_path(state: &State, path_id: PathId, count: impl Fn(&Group) -> usize) -> usize {
+    (state
+        .groups
+        .iter_path(path_id)
+        .map(|(_, group)| count(group)))
+    .sum()
+}
+
+/// Returns whether the streams that wait in the group `id` are too many to leave its bounded queue.
+/// Some of them would start transfers on the next circuit, and the others would move again.
+fn is_crowded(state: &State, id: GroupId) -> bool {
+    let (group, now) = (&state.groups[id], state.now);
+    let waiting_count = sum_over_path(state, group.path_id, |other| {
+        usize::from(other.kind != GroupKind::Bulk && other.is_congested(now))
+            * other.get_stream_count()
+    });
+    let may_stay = match group.kind {
+        GroupKind::General => group.has_bounded_queue(now),
+        kind => kind == GroupKind::SharedBulk,
+    };
+    may_stay && waiting_count > MAX_SEPARATED_STREAM_COUNT
 }
 
 pub fn leave_congested_group(state: &mut State, id: StreamId) {
@@ -197,7 +272,13 @@ pub fn leave_congested_group(state: &mut State, id: StreamId) {
         && group.has_had_several_streams()
     {
         group.record_congestion(now);
-        let kind = group.kind;
+        let kind = match group.kind {
+            GroupKind::SharedBulk => GroupKind::General,
+            kind => kind,
+        };
+        if is_crowded(state, group_id) {
+            return;
+        }
         change_group(state, id, group_id, kind);
         if let Some(stream) = state.streams.get_mut(id) {
             stream.blocked_at = Some(now);

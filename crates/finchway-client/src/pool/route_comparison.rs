@@ -131,7 +131,7 @@ fn get_compared_primary(group: &Group) -> Option<&Circuit> {
     let is_low_rate = match group.kind {
         GroupKind::General => group.get_stream_count() == 1,
         GroupKind::LowRate => group.has_streams(),
-        GroupKind::Spare | GroupKind::Bulk => false,
+        GroupKind::Spare | GroupKind::Bulk | GroupKind::SharedBulk => false,
     };
     group.circuits.get_home_primary().filter(|_| is_low_rate)
 }

@@ -258,6 +258,11 @@ impl Channel {
             (None, Role::End(multiplexer)) if multiplexer.has_messages() => {
                 CellSize::Large.to_bytes()
             }
+            (None, Role::End(multiplexer))
+                if multiplexer.is_window_blocked && !multiplexer.send_queue.is_empty() =>
+            {
+                return Backlog::Blocked;
+            }
             _ => return Backlog::Empty,
         };
         if next_cell_bytes <= self.get_available_credit() {

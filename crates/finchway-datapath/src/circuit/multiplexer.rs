@@ -10,6 +10,7 @@ use std::{
 
 use finchway_protocol::{
     ProtocolError,
+    cell::CellSize,
     handshake::HopKeys,
     identity::Identity,
     message::{ControlMessage, Message, PayloadWriter, StreamId, StreamMessage},
@@ -22,10 +23,12 @@ use foldhash::HashMap;
 use crate::{
     circuit::{
         answer_surge::AnswerSurge,
+        bulk_window::BulkWindow,
         input_filter::{InputFilter, UNREQUESTED_PROBE_BURST},
         monitor::Monitor,
         send_queue::SendQueue,
     },
+    ingress::Transfer,
     stream::{registry::RecentCompletions, token_scope::TokenScope},
     table::StreamKey,
 };
@@ -107,6 +110,10 @@ pub(crate) struct Multiplexer {
     pub answer_surge: AnswerSurge,
     /// Until when all streams of `send_queue` wait for the end of `answer_surge`.
     pub deferred_until: Option<Instant>,
+    /// Present while streams share the circuit, and for a while after.
+    pub bulk_window: Option<Box<BulkWindow>>,
+    /// All streams of `send_queue` wait for room in `bulk_window`.
+    pub is_window_blocked: bool,
     resets: VecDeque<(StreamId, ResetReason)>,
     /// Used by the client only, like `far_end`.
     next_stream_id: u32,
@@ -123,6 +130,10 @@ pub(crate) struct Multiplexer {
     last_stream_cell_at: Instant,
     /// How long the circuit was blocked before its latest grant, if it has had one.
     pub last_credit_wait: Option<Duration>,
+    /// The value of the latest [`Message::DownlinkOverload`], which a client sends and a far end obeys.
+    pub is_client_overloaded: bool,
+    /// Used by a client only.
+    pub download: Transfer,
     pub token_scope: TokenScope,
     /// Present at a client if a later hop is smaller than the guard.
     pub low_rate_load: Option<Box<CircuitLoad>>,
@@ -148,6 +159,8 @@ impl Multiplexer {
             send_queue: SendQueue::new(now),
             answer_surge: AnswerSurge::default(),
             deferred_until: None,
+            bulk_window: None,
+            is_window_blocked: false,
             resets: VecDeque::new(),
             next_stream_id: 0,
             far_end: None,
@@ -157,6 +170,8 @@ impl Multiplexer {
             last_used_at: now,
             last_stream_cell_at: now,
             last_credit_wait: None,
+            is_client_overloaded: false,
+            download: Transfer::default(),
             token_scope: TokenScope::default(),
             low_rate_load: None,
             far_end_keys: None,
@@ -187,7 +202,7 @@ impl Multiplexer {
     }
 
     pub fn has_messages(&self) -> bool {
-        (!self.send_queue.is_empty() && self.deferred_until.is_none())
+        (!self.send_queue.is_empty() && self.deferred_until.is_none() && !self.is_window_blocked)
             || self.has_resets()
             || self.monitor.has_messages()
     }
@@ -197,6 +212,33 @@ impl Multiplexer {
         if is_bulk && self.far_end.is_some() && self.streams.len() > 1 {
             self.monitor.prober.request_queue_probe(now);
         }
+    }
+
+    /// Returns the window of a circuit that streams share, or are about to.
+    pub fn record_sharing(&mut self, now: Instant) -> &mut BulkWindow {
+        let round_trip = self.monitor.prober.get_round_trip();
+        let window =
+            (self.bulk_window).get_or_insert_with(|| Box::new(BulkWindow::new(round_trip, now)));
+        window.record_sharing(now);
+        window
+    }
+
+    /// Counts the bulk cell of `size` that is being written, and ends it with a probe if the window needs one.
+    pub fn record_bulk_cell(&mut self, size: CellSize, now: Instant) {
+        if self.streams.len() > 1 {
+            self.record_sharing(now);
+        }
+        self.bulk_window.take_if(|window| window.has_expired(now));
+        let prober = &mut self.monitor.prober;
+        if let Some(window) = &mut self.bulk_window
+            && window.record_cell(size, prober.get_next_probe_number(), now)
+        {
+            prober.require_probe();
+        }
+    }
+
+    pub fn is_window_full(&self) -> bool {
+        (self.bulk_window.as_ref()).is_some_and(|window| window.is_full())
     }
 
     pub fn record_handshake(&mut self, now: Instant) {
@@ -368,6 +410,23 @@ impl Multiplexer {
         {
             self.resets.pop_front();
         }
+    }
+
+    /// Tells the far end of a change in whether the downlink `is_overloaded`. Only a circuit's first
+    /// request and a download carry that, because simultaneous changes could link the client's sessions.
+    pub fn report_overload(&mut self, is_overloaded: bool, writer: &mut PayloadWriter<'_>) {
+        let prober = &self.monitor.prober;
+        let is_first_request = prober.get_sent_data_bytes() == 0 && !self.send_queue.is_empty();
+        if is_overloaded != self.is_client_overloaded
+            && (is_first_request || prober.is_receiving_bulk())
+            && writer.append_message(&Message::DownlinkOverload(is_overloaded))
+        {
+            self.is_client_overloaded = is_overloaded;
+        }
+    }
+
+    pub fn has_overloaded_peer(&self) -> bool {
+        !self.is_client && self.is_client_overloaded
     }
 
     pub fn mark_released(&mut self) {

@@ -141,10 +141,15 @@ impl SendQueue {
         }
         let round_bytes = match size {
             CellSize::Small => 0,
-            CellSize::Large => (self.sent_bytes.get_rate(now) * ROUND_SECONDS) as usize,
+            CellSize::Large => (self.get_rate(now) * ROUND_SECONDS) as usize,
         };
         (round_bytes.max(size.to_bytes()) / self.count_round_turns() / SHARE_UNIT).max(1)
             * SHARE_UNIT
+    }
+
+    /// Returns the cell bytes per second that the circuit has recently sent.
+    pub fn get_rate(&self, now: Instant) -> f64 {
+        self.sent_bytes.get_rate(now)
     }
 
     pub fn record_cell(&mut self, size: CellSize, now: Instant) {

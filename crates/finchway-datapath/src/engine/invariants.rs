@@ -55,8 +55,12 @@ impl Engine {
                 let flow = self.forwarder[attachment.channel].flow;
                 let is_deferred = multiplexer.deferred_until.is_some()
                     && self.context.scheduler.is_scheduled(flow);
+                let awaits_receipt = multiplexer.is_window_blocked && multiplexer.is_window_full();
                 assert!(
-                    !stream.has_messages() || multiplexer.has_messages() || is_deferred,
+                    !stream.has_messages()
+                        || multiplexer.has_messages()
+                        || is_deferred
+                        || awaits_receipt,
                     "a stream's messages are not scheduled"
                 );
             }
@@ -82,6 +86,12 @@ impl Engine {
     #[cfg(test)]
     pub(crate) fn list_channels(&self) -> Vec<ChannelKey> {
         self.forwarder.collect_key_slice(0, 1)
+    }
+
+    /// Makes the downlink count as full, with no rate for its transfers.
+    #[cfg(test)]
+    pub(crate) fn report_full_downlink(&mut self, now: std::time::Instant) {
+        (self.context.ingress.overload).record_cell(&mut Default::default(), Some(0.0), now);
     }
 
     /// Gives each circuit that ends at this engine the next scope of `get_scope`.

@@ -36,6 +36,13 @@ pub enum StreamEvent {
     Detached { is_pinned: bool, is_idle: bool },
     /// The stream has carried more than a short transfer, and should not share its circuit.
     SustainedBulk,
+    /// In place of [`Self::SustainedBulk`] while the stream shares its circuit, about once a second.
+    SharedBulk {
+        /// In bytes per second, of all streams and both directions.
+        circuit_rate: u32,
+        /// The client's own line limits the stream, as it would on any other circuit.
+        is_line_full: bool,
+    },
     /// The stream is active and low-rate, and shares its circuit.
     LowRate,
     /// The stream is active and low-rate, so a shorter round trip would benefit it. This occurs

@@ -17,6 +17,9 @@ pub(crate) const BURST_BYTES: usize = 16 * 1024;
 const SUSTAINED_BYTES: usize = 2 * BURST_BYTES;
 const SUSTAINED_DURATION: Duration = Duration::from_secs(3);
 
+/// A transfer that still shares its circuit is reported again after this time.
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
 /// A request after a longer gap ends a run. A gap alone does not, since a slow download has them too.
 const MAX_RUN_GAP: Duration = Duration::from_millis(500);
 
@@ -44,6 +47,8 @@ pub(crate) struct StreamTraffic {
     last_event: Option<StreamEvent>,
     /// `last_event` belongs to the current attachment.
     is_reported: bool,
+    /// When the current attachment last had a [`StreamEvent::SharedBulk`].
+    shared_bulk_at: Option<Instant>,
     /// The current attachment has had its [`StreamEvent::Interactive`].
     is_interactive: bool,
     /// The latest received data filled its cell, so the sender probably had more.
@@ -54,6 +59,8 @@ pub(crate) struct StreamTraffic {
     is_blocked: bool,
     /// During a move: the [`Attachment::is_voluntary`](super::attachment::Attachment) of the next attachment.
     pub is_move_voluntary: bool,
+    /// During a move: other streams remain on the previous circuit.
+    pub was_sharing: bool,
     /// During a move from a circuit of its own whose bulk input was timely: the gaps of that input.
     pub previous_gaps: Option<Box<BulkGaps>>,
 }
@@ -77,17 +84,20 @@ impl StreamTraffic {
             low_rate_at: now,
             last_event: None,
             is_reported: false,
+            shared_bulk_at: None,
             is_interactive: false,
             expects_data: false,
             received_at: now,
             is_blocked: false,
             is_move_voluntary: false,
+            was_sharing: false,
             previous_gaps: None,
         }
     }
 
     pub fn record_attachment(&mut self) {
         (self.is_reported, self.is_interactive, self.is_blocked) = (false, false, false);
+        self.shared_bulk_at = None;
     }
 
     pub fn record_cell_boundary(&mut self, has_filled_cell: bool, now: Instant) {
@@ -189,6 +199,17 @@ impl StreamTraffic {
         event.flatten().or_else(|| {
             (!mem::replace(&mut self.is_interactive, true)).then_some(StreamEvent::Interactive)
         })
+    }
+
+    /// Turns a [`StreamEvent::SustainedBulk`] that [`Self::poll_event`] has just returned into a
+    /// repeated one. Returns whether its time has come.
+    pub fn poll_shared_bulk(&mut self, now: Instant) -> bool {
+        self.is_reported = false;
+        let is_due = (self.shared_bulk_at).is_none_or(|time| now - time >= REPORT_INTERVAL);
+        if is_due {
+            self.shared_bulk_at = Some(now);
+        }
+        is_due
     }
 
     fn report_class(&mut self, event: StreamEvent) -> Option<StreamEvent> {

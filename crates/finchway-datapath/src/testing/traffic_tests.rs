@@ -160,6 +160,60 @@ fn downloads_that_share_a_circuit_progress_each_second_behind_a_slow_hop() {
 }
 
 #[test]
+fn request_is_answered_within_a_second_behind_the_transfers_of_its_circuit() {
+    const GUARD: usize = 1;
+
+    for sizes in [(1, 1 << 20), (1 << 20, 1)] {
+        let mut case = Case::new(&mut Choices(&[]));
+        case.client.ignores_health = true;
+        let uplink = case.network.nodes[GUARD].shared.get_uplink();
+        uplink.set_bandwidth_rate(Some(12_000), case.network.now);
+        for _ in 0..3 {
+            case.client.open_stream(&mut case.network, EXIT, sizes);
+        }
+        run_rounds(&mut case, 10_000);
+        case.client.open_stream(&mut case.network, EXIT, (1, 1));
+        run_rounds(&mut case, 1000);
+        let application = case.client.streams[3].application.as_ref();
+        assert!(
+            application.is_none_or(|application| application.read_bytes == 1),
+            "no answer behind transfers of {sizes:?} bytes"
+        );
+    }
+}
+
+#[test]
+fn overloaded_client_gets_small_cells_until_its_downlink_recovers() {
+    let mut case = Case::new(&mut Choices(&[]));
+    let uplink = case.network.nodes[EXIT].shared.get_uplink();
+    uplink.set_bandwidth_rate(Some(100_000), case.network.now);
+    (case.client).open_stream(&mut case.network, EXIT, (1, 1 << 22));
+    run_rounds(&mut case, 500);
+    let payload_shares = [true, false].map(|is_overloaded| {
+        let [before, after] = [5, 2].map(|seconds| {
+            for _ in 0..seconds {
+                if is_overloaded {
+                    let engine = &mut case.network.nodes[CLIENT].workers[0].engine;
+                    engine.report_full_downlink(case.network.now);
+                }
+                run_rounds(&mut case, 1000);
+            }
+            let statistics = case.network.nodes[EXIT].shared.sum_statistics();
+            (
+                get_application(&mut case).read_bytes,
+                statistics.relayed_bytes,
+            )
+        });
+        (after.0 - before.0) as f64 / (after.1 - before.1) as f64
+    });
+    // A small cell has 464 bytes of payload, and a large one 2,000.
+    assert!(
+        payload_shares[0] < 0.92 && payload_shares[1] > 0.95,
+        "{payload_shares:?}"
+    );
+}
+
+#[test]
 fn transfer_progresses_each_second_among_short_requests_on_its_circuit() {
     for (node, transfer_sizes, request_sizes) in [
         (CLIENT, (1 << 20, 1), (12_000, 1)),

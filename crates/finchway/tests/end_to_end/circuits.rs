@@ -12,7 +12,7 @@ use rustix::process::Signal;
 
 use crate::support::*;
 
-fn open_stream_as(testnet: &Testnet, username: u8, destination: SocketAddr) -> TcpStream {
+pub fn open_stream_as(testnet: &Testnet, username: u8, destination: SocketAddr) -> TcpStream {
     let mut stream = TcpStream::connect(testnet.get_proxy_address()).unwrap();
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     let request = [

@@ -10,7 +10,7 @@ use std::{
 
 use rustix::process::Signal;
 
-use crate::support::*;
+use crate::{circuits::open_stream_as, support::*};
 
 /// Well below the time after which a far end resets a detached stream by itself.
 const RESET_TIMEOUT: Duration = Duration::from_secs(30);
@@ -117,17 +117,28 @@ fn least_memory_limit_resets_no_transfer_from_a_local_socket() {
 
 #[test]
 fn terminated_client_resets_its_loaded_uploads() {
-    const UPLOAD_COUNT: usize = 20;
+    check_resets_of_loaded_uploads(20);
+}
+
+#[test]
+fn terminated_client_resets_the_loaded_uploads_that_share_a_circuit() {
+    check_resets_of_loaded_uploads(1);
+}
+
+/// The uploads have `user_count` different credentials.
+fn check_resets_of_loaded_uploads(user_count: u8) {
+    const UPLOAD_COUNT: u8 = 20;
 
     let testnet = Testnet::start_minimal();
     reload_config(testnet.get_node("guard0"), "bandwidth_rate = '2 Mbit/s'", 0);
     let (server, results) = start_reading_server();
-    for mut stream in [(); UPLOAD_COUNT].map(|()| testnet.open_stream(server)) {
+    let open_upload = |index| open_stream_as(&testnet, index % user_count, server);
+    for mut stream in Vec::from_iter((0..UPLOAD_COUNT).map(open_upload)) {
         thread::spawn(move || stream.write_all(&PAYLOAD));
     }
-    // Each upload moves to a circuit of its own, whose first window then queues at the guard.
-    wait_until("each upload has a circuit", || {
-        testnet.list_used_circuits().len() == UPLOAD_COUNT
+    // The first window of each circuit queues at the guard.
+    wait_until("each user has a circuit", || {
+        testnet.list_used_circuits().len() >= user_count.into()
     });
     thread::sleep(Duration::from_secs(2));
     reload_config(

@@ -120,7 +120,7 @@ impl Session {
                 lifecycle.detach(is_pinned, time);
                 stream.instance.take_if(|_| !is_pinned);
             }
-            StreamEvent::SustainedBulk => stream.is_bulk = true,
+            StreamEvent::SustainedBulk | StreamEvent::SharedBulk { .. } => stream.is_bulk = true,
             StreamEvent::LowRate => stream.is_bulk = false,
             StreamEvent::Blocked => self.set_blocking(id, true, now),
             StreamEvent::Backlogged => self.set_blocking(id, false, now),

@@ -119,6 +119,69 @@ fn blocked_and_new_streams_leave_a_congested_circuit_to_its_transfers() {
     assert_eq!(get_id(page), get_id(chat));
 }
 
+/// Opens `stream_count` streams of one user together, and gives each `event` in each of 5 s. Returns the
+/// number of streams on each circuit, and the number of their guards.
+fn place_crowd(stream_count: usize, event: StreamEvent) -> (Vec<usize>, usize) {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    simulation.advance_time(5.0);
+    (0..stream_count).for_each(|_| _ = simulation.request_stream(0, 443));
+    for _ in 0..5 {
+        simulation.advance_time(1.0);
+        (0..stream_count).for_each(|index| simulation.send_stream_event(index, event));
+    }
+    simulation.advance_time(1.0);
+    let mut ids = Vec::from_iter(simulation.streams.iter().map(|stream| stream.circuit_id));
+    ids.sort();
+    let guards: HashSet<_> = (0..stream_count)
+        .map(|index| simulation.get_relays(index)[0])
+        .collect();
+    (
+        Vec::from_iter(ids.chunk_by(Option::eq).map(<[_]>::len)),
+        guards.len(),
+    )
+}
+
+#[test]
+fn transfers_get_their_own_circuits_only_if_those_add_to_their_rate() {
+    for (stream_count, circuit_rate, is_line_full, expected) in [
+        (40, 5_000_000, true, (vec![1; 40], 2)),
+        (8, 20_000, false, (vec![1; 8], 2)),
+        (8, 20_000, true, (vec![8], 1)),
+        (40, 180_000, true, (vec![40], 1)),
+        (40, 180_000, false, (vec![20, 20], 2)),
+    ] {
+        let event = StreamEvent::SharedBulk {
+            circuit_rate,
+            is_line_full,
+        };
+        assert_eq!(place_crowd(stream_count, event), expected, "{event:?}");
+    }
+}
+
+#[test]
+fn crowd_of_blocked_streams_stays_on_its_circuit() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    (0..40).for_each(|_| _ = simulation.request_stream(0, 443));
+    simulation.advance_time(1.0);
+    let circuit_id = simulation.streams[0].circuit_id;
+    (1..40).for_each(|index| simulation.send_stream_event(index, StreamEvent::Blocked));
+    simulation.advance_time(1.0);
+    assert!((simulation.streams.iter()).all(|stream| stream.circuit_id == circuit_id));
+}
+
+#[test]
+fn crowd_leaves_the_queue_of_a_transfer_that_was_alone() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let download = simulation.open_stream(0);
+    simulation.advance_time(1.0);
+    (1..40).for_each(|_| _ = simulation.request_stream(0, 443));
+    simulation.advance_time(0.3);
+    (1..40).for_each(|index| simulation.send_stream_event(index, StreamEvent::Blocked));
+    simulation.advance_time(1.0);
+    let get_id = |index: usize| simulation.streams[index].circuit_id;
+    assert!((1..40).all(|index| get_id(index) != get_id(download)));
+}
+
 #[test]
 fn stream_that_is_blocked_twice_gets_a_new_circuit() {
     let mut simulation = Simulation::start([1, 1, 1]);

@@ -23,11 +23,14 @@ impl Sessions {
         forwarder: &mut Forwarder,
         context: &mut Context,
     ) {
-        let prober = (self.detach_stream(key, forwarder, context))
-            .and_then(|attachment| forwarder.get_multiplexer(attachment.channel))
-            .filter(|multiplexer| multiplexer.streams.is_empty())
+        let multiplexer = (self.detach_stream(key, forwarder, context))
+            .and_then(|attachment| forwarder.get_multiplexer(attachment.channel));
+        let was_sharing = (multiplexer.as_ref()).is_some_and(|end| !end.streams.is_empty());
+        let prober = multiplexer
+            .filter(|_| !was_sharing)
             .map(|multiplexer| &multiplexer.monitor.prober);
         let traffic = &mut self.streams[key].traffic;
+        traffic.was_sharing = was_sharing;
         traffic.is_move_voluntary =
             prober.is_some_and(|prober| prober.is_receiving_bulk() && !prober.is_stalled());
         traffic.previous_gaps =
@@ -92,6 +95,10 @@ impl Sessions {
             (multiplexer.monitor.prober).expect_transfer(previous_gaps, now);
             // In small cells, the repeated data would take many turns of a progress floor.
             multiplexer.last_credit_wait.get_or_insert_default();
+        }
+        // The stream may have left a congested circuit, and then others follow it.
+        if std::mem::take(&mut self.streams[key].traffic.was_sharing) {
+            multiplexer.record_sharing(now).expect_congestion();
         }
         let stream = &mut self.streams[key];
         let is_resume_request = matches!(stream.side, Side::Client(_)) && stream.epoch > 0;

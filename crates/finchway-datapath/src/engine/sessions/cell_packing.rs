@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use finchway_protocol::{
-    ProtocolError, cell::CellSize, frame::Demand, message::PayloadWriter, stream::MIN_READ_BYTES,
+    ProtocolError, cell::CellSize, extension::Extension, frame::Demand, message::PayloadWriter,
+    stream::MIN_READ_BYTES,
 };
 use finchway_scheduler::priority::{Backlog, Source};
 
@@ -19,6 +20,7 @@ use crate::{
         forwarder::{Forwarder, Turn},
     },
     stream::{
+        client_end::StreamEvent,
         state::{Side, StreamState},
         traffic::BURST_BYTES,
     },
@@ -98,16 +100,27 @@ impl Sessions {
         context: &mut Context,
     ) {
         let stream = &mut *self.streams[key];
-        if let (Side::Client(client), Some(attachment)) = (&stream.side, &stream.attachment)
-            && let Some(multiplexer) = forwarder.get_multiplexer(attachment.channel)
-            && let Some(event) = stream
-                .traffic
-                .poll_event(multiplexer.streams.len() > 1, context.now)
-        {
-            context
-                .effects
-                .push_back(Effect::Stream(client.create_update(event)));
-        }
+        let (Side::Client(client), Some(attachment)) = (&stream.side, &stream.attachment) else {
+            return;
+        };
+        let (channel, now) = (&forwarder[attachment.channel], context.now);
+        let Role::End(multiplexer) = &channel.role else {
+            return;
+        };
+        let is_shared = multiplexer.streams.len() > 1;
+        let event = match stream.traffic.poll_event(is_shared, now) {
+            Some(StreamEvent::SustainedBulk) if is_shared => (stream.traffic.poll_shared_bulk(now))
+                .then(|| StreamEvent::SharedBulk {
+                    circuit_rate: multiplexer.send_queue.get_rate(now) as u32
+                        + channel.window.get_drain_rate() as u32,
+                    is_line_full: match stream.sender.get_unsent_bytes() {
+                        0 => context.ingress.overload.is_saturated(now),
+                        _ => channel.get_backlog() == Backlog::Ready,
+                    },
+                }),
+            event => event,
+        };
+        (context.effects).extend(event.map(|event| Effect::Stream(client.create_update(event))));
     }
 
     /// Fills the zeroed `cell` of `size` from the circuit's streams. Returns `None` if they had
@@ -124,10 +137,17 @@ impl Sessions {
         let channel = &forwarder[key];
         let mut writer = PayloadWriter::new(&mut cell[..channel.onion.get_payload_size(size)]);
         let demand = context.scheduler.get_demand(channel.flow, context.now);
+        let extensions = channel.onion.get_extensions();
         let multiplexer = forwarder.get_multiplexer(key)?;
         let is_client = multiplexer.is_client();
         multiplexer.last_used_at = context.now;
         multiplexer.start_cell(&mut writer, context.now);
+        if is_client && extensions.contains(Extension::DownlinkOverload) {
+            multiplexer.report_overload(
+                context.ingress.overload.is_overloaded(context.now),
+                &mut writer,
+            );
+        }
         let first_stream = multiplexer.send_queue.iter().next();
         let data_limit = (multiplexer.send_queue).compute_data_limit(size, context.now);
         // A stream that gains a message by its write, such as its reset, is queued again. Its second
@@ -150,6 +170,9 @@ impl Sessions {
         queue.record_cell(size, now);
         if !writer.is_full() && writer.get_content().has_data() {
             queue.record_partial_cell(now);
+        }
+        if demand != Demand::Low && writer.get_content().has_data() {
+            forwarder.get_multiplexer(key)?.record_bulk_cell(size, now);
         }
         self.finish_cell(key, &mut writer, demand != Demand::Low, forwarder, context);
         (writer.get_length() > 0).then_some(())
@@ -178,7 +201,7 @@ impl Sessions {
         let is_path_fast = multiplexer.last_credit_wait.map_or_else(
             || !context.scheduler.is_bulk(channel.flow, context.now),
             |wait| wait <= MAX_LARGE_CELL_CREDIT_WAIT,
-        );
+        ) && !multiplexer.has_overloaded_peer();
         let is_crowded =
             queue.count_round_turns() * (SHARE_UNIT + MAX_DATA_HEADER_BYTES) > small_payload_size;
         let is_large = self.fills_large_cell(
@@ -187,6 +210,7 @@ impl Sessions {
             (SMALL_CELLS_PER_LARGE_CELL - 1) * small_payload_size,
             context,
         ) && !multiplexer.has_resets()
+            && !(multiplexer.bulk_window.as_ref()).is_some_and(|window| window.needs_small_cell())
             && (is_crowded || (quantum >= MIN_LARGE_CELL_QUANTUM && is_path_fast));
         if is_large {
             CellSize::Large
@@ -280,9 +304,14 @@ impl Sessions {
                 stream.traffic.record_upload_backlog(unsent_bytes);
             }
             // A backlog in the kernel was counted when it arrived, and the circuit's queue may have
-            // emptied many times since.
+            // emptied many times since. A low-rate first flight would pass an overloaded client's limit.
+            let is_first_flight =
+                previous_offset < BURST_BYTES as u64 && unsent_bytes > MAX_SMALL_ANSWER_BYTES;
             if let (Some(connection), Some(attachment)) = (&stream.connection, &stream.attachment)
-                && connection.input.get_pending_bytes() > BURST_BYTES
+                && (connection.input.get_pending_bytes() > BURST_BYTES
+                    || (is_first_flight
+                        && (forwarder.get_multiplexer(attachment.channel))
+                            .is_some_and(|end| end.has_overloaded_peer())))
             {
                 context
                     .scheduler
@@ -307,7 +336,8 @@ impl Sessions {
         }
     }
 
-    /// Defers a bulk circuit's streams during a surge, if each has sent the start of a large answer.
+    /// Holds a bulk circuit's streams during a surge or while its window is full, if each has sent the
+    /// start of a large answer. Returns the end of the surge.
     fn update_deferral(
         &self,
         key: ChannelKey,
@@ -327,10 +357,41 @@ impl Sessions {
             &multiplexer.send_queue,
             multiplexer.monitor.prober.get_round_trip(),
         );
-        multiplexer.deferred_until = (multiplexer.answer_surge.find_end_time(round_trip, now))
-            .filter(|_| context.scheduler.is_bulk(flow, now))
-            .filter(|_| !queue.is_empty() && queue.iter().all(may_wait));
+        let surge_end = multiplexer.answer_surge.find_end_time(round_trip, now);
+        let is_window_full = multiplexer.is_window_full();
+        let is_held = (surge_end.is_some() || is_window_full)
+            && context.scheduler.is_bulk(flow, now)
+            && !queue.is_empty()
+            && queue.iter().all(may_wait);
+        let is_window_blocked = is_held
+            && is_window_full
+            && (queue.iter().map(|key| &self.streams[key]))
+                .all(|stream| stream.get_sendable_bytes() > 0 && has_only_data(stream));
+        multiplexer.is_window_blocked = is_window_blocked;
+        multiplexer.deferred_until = surge_end.filter(|_| is_held);
         multiplexer.deferred_until
+    }
+
+    /// Passes a receipt to the circuit's window, and releases the streams that wait for it.
+    pub(super) fn update_bulk_window(
+        &mut self,
+        key: ChannelKey,
+        probe_count: u64,
+        delay_micros: u32,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
+        if let Some(multiplexer) = forwarder.get_multiplexer(key)
+            && let Some(window) = &mut multiplexer.bulk_window
+        {
+            window.handle_receipt(
+                probe_count,
+                Duration::from_micros(delay_micros.into()),
+                multiplexer.monitor.prober.is_receiving_bulk(),
+                context.now,
+            );
+            self.schedule_messages(key, forwarder, context);
+        }
     }
 
     /// Tells the scheduler if the circuit's end has messages, and the credit for a cell.

@@ -194,6 +194,7 @@ impl Sessions {
             }
             (None, _) => {}
         }
+        self.update_bulk_window(key, probe_count, delay_micros, forwarder, context);
         self.update_finished_streams(key, probe_count, forwarder, context);
         Ok(())
     }
@@ -236,9 +237,12 @@ impl Sessions {
         let Some(monitor) = forwarder.get_monitor(key) else {
             return;
         };
+        let is_deferred = monitor.defer_stall(context.ingress.overload.is_overloaded(now), now);
         let (has_messages, health, round_trip, time) = (
             monitor.has_messages(),
-            monitor.take_health_change(now),
+            (!is_deferred)
+                .then(|| monitor.take_health_change(now))
+                .flatten(),
             monitor.take_round_trip_change(),
             monitor.arm_timer(),
         );

@@ -109,6 +109,9 @@ impl Sessions {
                     "a cell that its content does not need",
                 ));
             }
+            if content.has_data() && (is_large || demand != Demand::Low) {
+                (context.ingress).record_download(&mut multiplexer.download, context.now);
+            }
             multiplexer.input_filter.check_cell(
                 content,
                 context.now + context.suspended_duration - multiplexer.requested_at,
@@ -210,6 +213,9 @@ impl Sessions {
             Message::Protect(token) if !is_client => {
                 let token = CircuitToken(multiplexer.token_scope.convert_token(token.0));
                 self.handle_protect(key, token, forwarder, context)
+            }
+            Message::DownlinkOverload(is_overloaded) if !is_client => {
+                multiplexer.is_client_overloaded = is_overloaded
             }
             Message::MoveRequest(request) if is_client => {
                 self.handle_move_request(key, request, forwarder, context)
