@@ -1,6 +1,6 @@
 //! Assigns each stream to a far end and a group, and separates streams that delay each other.
 
-use std::{cmp::Reverse, time::Duration};
+use std::time::Duration;
 
 use finchway_protocol::reason::ResetReason;
 
@@ -133,7 +133,9 @@ fn join_group(state: &mut State, id: StreamId, path_id: PathId, far_end: FarEnd,
                 group.is_congested(now),
                 !group.has_streams(),
                 group.kind != kind,
-                Reverse(usize::from(group.is_congested(now)) * group.get_stream_count()),
+                // A nearly full exit first refuses the circuit that has the most streams.
+                (group.is_congested(now))
+                    .then(|| (!group.has_bounded_queue(now), group.get_stream_count())),
             )
         })
         .map(|(group_id, _)| group_id);

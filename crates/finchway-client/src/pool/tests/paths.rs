@@ -170,6 +170,20 @@ fn crowd_of_blocked_streams_stays_on_its_circuit() {
 }
 
 #[test]
+fn new_stream_joins_the_smaller_of_two_crowds() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    (0..150).for_each(|_| _ = simulation.request_stream(0, 443));
+    simulation.advance_time(1.0);
+    simulation.send_stream_event(1, StreamEvent::Closed(Ok(())));
+    for index in [0, 149] {
+        simulation.send_stream_event(index, StreamEvent::Blocked);
+    }
+    let index = simulation.open_stream(0);
+    let get_id = |index: usize| simulation.streams[index].circuit_id;
+    assert!(get_id(index) == get_id(149) && get_id(index) != get_id(0));
+}
+
+#[test]
 fn crowd_leaves_the_queue_of_a_transfer_that_was_alone() {
     let mut simulation = Simulation::start([2, 3, 1]);
     let download = simulation.open_stream(0);
