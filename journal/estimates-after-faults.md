@@ -58,6 +58,22 @@ The allowance now ends when every write of the last 0.2 to 0.4 s has waited for 
 
 In `gradual-chat:slowed`, that cut the refusals' p99 from 276 to 47 ms and chat's median from 349 to 240 ms on one seed. Two other seeds ran identically.
 We had expected it to explain the seed with a median of 1.1 s. There the FIFO stayed below 17 ms, and the middle had admitted more chats than its line carries.
+A later build had 240 ms and a median of 1.1 s on the first seed, so that gain is not established.
+
+### A relay that stayed at its own chat
+
+`greedy-flow-first` then had two runs of eight in which chat took 1.5 and 2.8 s, and the old build none of six. We blamed that rule, but without it one run of six took 5.2 s.
+Another program's queue had passed for a line of 300 kB/s, which the relay's chat nearly filled. A competitor is detected only when a drain ends and the delay remains, and no drain ended, because chat kept 90% of the rate.
+
+While every link is delayed, urgent writes now obey a drain too. If the queue is the relay's own, they only wait in the scheduler instead of the FIFO. If not, a drain costs them about as long again as that queue.
+
+| `greedy-flow-first`, 12 s of load | Chat's added p99, ms | Downloads, Mbit/s |
+|---|---|---|
+| The old build, six seeds | 267 to 463 | 4.5 to 11.9 |
+| Without the rule on delayed links, six seeds | 268 to 431, and 5,212 | 0.3 to 8.5 |
+| **Urgent writes obey the drain**, the same six | 269 to 381 | 2.4 to 10.8 |
+
+All of them miss the scenario's 17.5 Mbit/s in so short a run. `transient-faults:delay200` added 5.8 s to chat during its fault in one run, against 7.9 and 1.7 s with the old build.
 
 ## The overdraft
 

@@ -289,10 +289,11 @@ impl Uplink {
             (rate, rate)
         };
         state.pacer.set_rate(pacing_rate, now);
-        if state.controller.limits_urgent_writes(now) {
+        let urgent_rate = state.controller.get_urgent_rate(now);
+        if urgent_rate.is_some() {
             state.pacer.forget_estimates(now);
         }
-        state.pacer.record_estimate(rate, now);
+        (state.pacer).record_estimate(urgent_rate.unwrap_or(rate), now);
         (state.pacer).limit_overdraft(state.controller.get_line_rate());
         state.updated_at = now;
         self.rate.store(rate, Relaxed);

@@ -55,8 +55,8 @@ fn only_a_queue_that_no_link_bypasses_limits_urgent_writes() {
             line.has_single_queued_link = has_single_queued_link;
             line.extra_delay_seconds = 0.1;
             line.run_for(1);
-            let is_delayed = line.senders[0].controller.limits_urgent_writes(line.now);
-            assert_eq!(is_delayed, !has_single_queued_link);
+            let rate = line.senders[0].controller.get_urgent_rate(line.now);
+            assert_eq!(rate.is_some(), !has_single_queued_link);
         }
     }
 }
@@ -78,6 +78,20 @@ fn first_queue_shows_a_slower_line_until_traffic_refutes_it() {
         line.link_rate = 20.0 * MBIT;
         run_with_demand(&mut line, 4, |_| 10.0 * MBIT);
         assert_eq!(line.senders[0].controller.get_suspected_rate(), None);
+    }
+}
+
+#[test]
+fn urgent_writes_obey_the_drain_of_a_queue_that_delays_every_link() {
+    for mut line in create_settled_lines(20.0) {
+        line.greedy_window_bytes = Some(0.1 * line.link_rate);
+        let has_drain = (0..10_000).any(|_| {
+            line.run_steps(1);
+            let controller = &line.senders[0].controller;
+            (controller.get_urgent_rate(line.now))
+                .is_some_and(|rate| rate < controller.get_rate() / 2)
+        });
+        assert!(has_drain);
     }
 }
 
