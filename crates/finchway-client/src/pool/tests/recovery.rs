@@ -173,9 +173,9 @@ fn failure_of_one_guard_and_two_middles_costs_no_overdue_handshake() {
             true => (primary_guard, primary_middle),
             false => (standby_guard, standby_middle),
         };
-        for middle in simulation.collect_hops(1) {
-            if middle != working_middle {
-                simulation.faults.insert(middle, SILENT);
+        for middle in &create_records([2, 3, 1])[2..5] {
+            if middle.identity != working_middle {
+                simulation.faults.insert(middle.identity, SILENT);
             }
         }
         // The link to the guard has not timed out yet, so only its handshakes are late.
