@@ -389,6 +389,9 @@ impl Prober {
         self.last_input_at = now;
         self.received_data_bytes += content.data_length as u64;
         if content.has_data() && is_backlogged {
+            if !was_receiving_bulk && self.is_established(now) {
+                self.bulk_gaps.limit_tolerated_gap();
+            }
             self.bulk_gaps.record_bulk(now);
             self.is_stalled &= self.is_sending_bulk || self.has_stale_cells();
             if let Some(previous_at) = self.last_bulk_input_at.replace(now)
@@ -501,14 +504,18 @@ impl Prober {
     /// Returns from when a wait that began at `started_at` counts toward a stall.
     fn postpone_wait(&self, started_at: Instant) -> Instant {
         let postponed_at = self.bulk_gaps.postpone_wait(started_at, self.last_input_at);
-        let is_established = (self.first_probe_at.max(self.transfer_moved_at))
-            .is_some_and(|time| started_at - time >= YOUNG_DURATION);
         // Short bursts never lower the tolerated gap. But neither this probe nor its receipt is
         // behind bulk cells, so each waits for only one turn at a relay.
-        if is_established && !self.is_receiving_bulk() {
+        if self.is_established(started_at) && !self.is_receiving_bulk() {
             return postponed_at.min(started_at + DEGRADED_TOLERATED_GAP);
         }
         postponed_at
+    }
+
+    /// Returns whether the circuit's first use and the latest move of a transfer are long past at `time`.
+    fn is_established(&self, time: Instant) -> bool {
+        (self.first_probe_at.max(self.transfer_moved_at))
+            .is_some_and(|start| time - start >= YOUNG_DURATION)
     }
 
     /// Any cell restarts the wait, because the receipt may be queued behind it.

@@ -77,9 +77,13 @@ impl BulkGaps {
                 Some(limit)
             });
             if self.compute_tolerated_gap() < DEGRADED_TOLERATED_GAP {
-                self.max_tolerated_gap = DEGRADED_TOLERATED_GAP;
+                self.limit_tolerated_gap();
             }
         }
+    }
+
+    pub(super) fn limit_tolerated_gap(&mut self) {
+        self.max_tolerated_gap = DEGRADED_TOLERATED_GAP;
     }
 
     pub fn forget_gaps(&mut self) {

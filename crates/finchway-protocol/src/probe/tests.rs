@@ -173,7 +173,6 @@ fn sender_of_periodic_bursts_notices_the_loss_of_one_within_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "late stall")]
 fn loss_during_a_short_burst_is_noticed_within_a_second() {
     let mut path = Path::new();
     path.send_cell(0, Some(true));
