@@ -44,6 +44,7 @@ pub struct Build {
     pub hop_count: usize,
     /// The first step whose handshake was overdue.
     pub stalled_step: Option<Step>,
+    pub overdue_count: usize,
 }
 
 impl BuildSet {
@@ -113,6 +114,7 @@ impl BuildSet {
             started_at: now,
             hop_count,
             stalled_step: None,
+            overdue_count: 0,
         });
     }
 

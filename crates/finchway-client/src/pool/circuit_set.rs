@@ -190,6 +190,13 @@ impl CircuitSet {
         }
     }
 
+    /// See [`HomeRoute::mark_degraded`].
+    pub fn mark_route_degraded(&mut self, route: &Route) {
+        if let Some(home_route) = &mut self.home_route {
+            home_route.mark_degraded(route);
+        }
+    }
+
     /// See [`HomeRoute::compute_return_time`].
     pub fn compute_return_time(&self, now: Instant) -> Option<Instant> {
         self.home_route.as_ref()?.compute_return_time(now)

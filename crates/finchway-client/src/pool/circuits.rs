@@ -71,6 +71,7 @@ pub fn handle_event(state: &mut State, id: CircuitId, event: CircuitEvent) {
             state.build_queue.remove_running(id);
             if let Some(build) = state.groups[group_id].builds.find_build(id) {
                 build.stalled_step = Some(route.get_step(position));
+                build.overdue_count += 1;
             }
             state.policy.record_step_failure(
                 route.get_step(position),
@@ -220,8 +221,13 @@ fn handle_built(
     let timely_start = (build.as_ref())
         .filter(|build| build.stalled_step.is_none())
         .map(|build| build.started_at);
+    // The end of an outage completes one overdue handshake. A relay that has become slow delays the next too.
+    let is_degraded = build.as_ref().is_some_and(|build| build.overdue_count > 1);
     if !build.is_some_and(|build| build.is_middle_overdue()) {
         state.policy.record_circuit(&route);
+    }
+    if is_degraded {
+        (state.groups[group_id].circuits).mark_route_degraded(&route);
     }
     if timely_start.is_some_and(|time| state.retry_budget.record_build(id, time, now)) {
         state.wake_blocked_groups();

@@ -87,7 +87,8 @@ impl HomeRoute {
     }
 
     pub fn record_failure(&mut self, route: &Route, now: Instant) {
-        if !self.route.has_same_relays(route) {
+        // The circuits of a slow route keep stalling and timing out.
+        if !self.route.has_same_relays(route) || self.state == HomeState::Degraded {
             return;
         }
         if let HomeState::Intact { returned_at } = self.state
@@ -105,6 +106,13 @@ impl HomeRoute {
                 true => HomeState::Degraded,
                 false => HomeState::Failed,
             };
+        }
+    }
+
+    /// Records that `route` works, but has become slow.
+    pub fn mark_degraded(&mut self, route: &Route) {
+        if self.has_failed() && self.route.has_same_relays(route) {
+            self.state = HomeState::Degraded;
         }
     }
 

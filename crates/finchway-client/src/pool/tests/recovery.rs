@@ -372,6 +372,36 @@ fn transfer_rarely_tries_a_route_that_has_been_slow() {
     assert!((2..=7).contains(&return_count), "{return_count} returns");
 }
 
+#[test]
+fn transfer_returns_after_one_overdue_handshake_and_not_after_two() {
+    for is_exit_link_slow in [false, true] {
+        let mut simulation = start_with_stream();
+        simulation.send_stream_event(0, StreamEvent::SustainedBulk);
+        let relays @ [guard, middle, exit] = simulation.get_relays(0);
+        let delay = Duration::from_secs(2);
+        simulation.link_delays.insert((guard, middle), delay);
+        if is_exit_link_slow {
+            simulation.link_delays.insert((middle, exit), delay);
+        }
+        simulation.fail_node(middle, STOPPED);
+        simulation.faults.clear();
+        simulation.advance_time(20.0);
+        assert_eq!(simulation.get_relays(0) != relays, is_exit_link_slow);
+    }
+}
+
+#[test]
+fn further_stall_of_a_slow_route_causes_no_return() {
+    let mut simulation = start_with_stream();
+    simulation.send_stream_event(0, StreamEvent::SustainedBulk);
+    let circuit_id = stall_circuit(&mut simulation, 5.0);
+    for event in [STALLED, CircuitEvent::Health(CircuitHealth::Responsive)] {
+        simulation.send_event(Event::Circuit(circuit_id.unwrap(), event));
+    }
+    simulation.advance_time(30.0);
+    assert_ne!(simulation.streams[0].circuit_id, circuit_id);
+}
+
 /// Stalls the stream's circuit for `duration_seconds`, and returns that circuit.
 fn stall_circuit(simulation: &mut Simulation, duration_seconds: f64) -> Option<CircuitId> {
     let circuit_id = simulation.streams[0].circuit_id;

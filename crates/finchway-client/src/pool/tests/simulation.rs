@@ -494,6 +494,7 @@ impl Simulation {
                     self.stop_times.insert((from, step.to), None);
                 }
                 (circuit.hop_count, circuit.hop_start_time) = (position + 1, self.now);
+                circuit.is_overdue = false;
                 CircuitEvent::HopAdded { position, duration }
             }
         };
