@@ -192,6 +192,11 @@ pub(crate) enum WorkerCommand {
         key: ChannelKey,
         is_active: bool,
     },
+    /// The heartbeat of the circuit's link toward the far end is overdue, or no longer is.
+    NextHopSilent {
+        key: ChannelKey,
+        is_silent: bool,
+    },
     Failover(ChannelKey, FailoverCommand),
     Stream(StreamToken, Box<StreamAction>),
     /// A stream moves to the engine of the channel that it attaches to.
@@ -219,6 +224,8 @@ pub(crate) enum FailoverCommand {
     ForgetStandby(Address),
     /// From a client's standby, which has answered behind its last stale cell.
     MarkStandbyVerified,
+    /// The heartbeat of this circuit's guard or middle has become overdue.
+    HandleSilentHop,
     MarkSlow {
         standby_round_trip: Duration,
     },

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use finchway_protocol::{
     frame::CreateRequest,
+    hop::HopRole,
     message::{ControlMessage, StreamToken, Target},
     onion::Report,
     reason::TeardownReason,
@@ -60,6 +61,12 @@ pub enum CircuitUpdate {
     },
     /// Sent only at a client.
     Health(CircuitHealth),
+    /// Sent only at a client: the heartbeat of the guard or, as the guard reports, of the middle is
+    /// overdue, or no longer is.
+    HopSilent {
+        role: HopRole,
+        is_silent: bool,
+    },
     /// The shortest round trip to the far end so far, or behind seconds of queue the smoothed one.
     RoundTrip(Duration),
     /// The circuit now passes through this node. No update follows.

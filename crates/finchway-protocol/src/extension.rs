@@ -34,6 +34,8 @@ pub enum Extension {
     ConnectedAddress = 21,
     /// Of a circuit: [`Message::DownlinkOverload`](crate::message::Message::SmallCells).
     DownlinkOverload = 25,
+    /// Of a link: [`Frame::MiddleSilent`](crate::frame::Frame::MiddleSilent).
+    MiddleSilent = 26,
     /// Of a link: [`Frame::DeliveryRequest`](crate::frame::Frame::DeliveryRequest), and the answer to it.
     Delivery = 28,
 }
@@ -52,9 +54,12 @@ pub enum ExtensionScope {
 impl Extension {
     pub fn get_scope(self) -> ExtensionScope {
         match self {
-            Self::Surplus | Self::Demote | Self::Deactivate | Self::Readmit | Self::Delivery => {
-                ExtensionScope::Link
-            }
+            Self::Surplus
+            | Self::Demote
+            | Self::Deactivate
+            | Self::Readmit
+            | Self::MiddleSilent
+            | Self::Delivery => ExtensionScope::Link,
             Self::Busy => ExtensionScope::Join,
             Self::MoveRequest
             | Self::HiddenServices

@@ -259,6 +259,17 @@ impl Prober {
         self.request_probe(now);
     }
 
+    /// Takes the news that a link of the circuit has missed its heartbeat. That explains a long gap in
+    /// bulk input, so the stall needs no probe's timeout.
+    pub fn handle_silent_link(&mut self, now: Instant) {
+        if self.is_receiving_bulk()
+            && !self.is_stalled
+            && now - self.last_input_at >= DEGRADED_TOLERATED_GAP
+        {
+            self.declare_stall(now);
+        }
+    }
+
     /// Lets a stall last until the bulk cells sent so far have arrived. A stream that returned
     /// earlier would wait behind them.
     pub fn prolong_stall(&mut self) {

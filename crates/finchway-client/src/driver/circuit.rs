@@ -245,13 +245,17 @@ impl CircuitTask {
 
     async fn monitor_circuit(&self, circuit: &Circuit) -> Report {
         let (mut health, mut is_draining) = (CircuitHealth::Responsive, false);
-        let mut round_trip = Duration::MAX;
+        let (mut round_trip, mut silent_hop) = (Duration::MAX, None);
         loop {
             tokio::select! {
                 report = circuit.wait_closed() => return report,
                 new_health = circuit.wait_for_health(move |new_health| new_health != health) => {
                     health = new_health;
                     self.send_event(CircuitEvent::Health(health));
+                }
+                new_silent_hop = circuit.wait_for_silent_hop(silent_hop) => {
+                    silent_hop = new_silent_hop;
+                    self.send_event(CircuitEvent::SilentHop(silent_hop));
                 }
                 new_round_trip = circuit.wait_for_round_trip(round_trip) => {
                     round_trip = new_round_trip;

@@ -158,6 +158,13 @@ impl Path {
         is_ongoing || is_new
     }
 
+    /// Makes the next route selection draw a replacement for `middle`, if the limit on draws admits one.
+    pub fn remove_middle(&mut self, middle: Identity, now: Instant) {
+        if self.middles.contains(&middle) && self.draw_limit.try_charge_tokens(1.0, now) {
+            self.middles.retain(|other| *other != middle);
+        }
+    }
+
     /// Records that no other middle is faster between the guard and the exit of `route`.
     pub fn record_fastest_route(&mut self, route: Route) {
         let (guard, exit) = (

@@ -351,13 +351,15 @@ impl Policy {
         };
         (path.iter_middles(&self.relays).filter(is_candidate))
             .map(|other| Route::new([guard, other, exit], route.endpoint.clone()))
-            .filter(|other| {
-                self.health
-                    .compute_penalty(other.iter_steps(), now)
-                    .failure_count
-                    == 0
-            })
+            .filter(|other| !self.has_recent_failure(other, now))
             .collect()
+    }
+
+    pub fn has_recent_failure(&self, route: &Route, now: Instant) -> bool {
+        self.health
+            .compute_penalty(route.iter_steps(), now)
+            .failure_count
+            > 0
     }
 
     /// Returns whether a relay or link of `step` had been failing.

@@ -180,6 +180,7 @@ fn plan_build(state: &mut State, id: GroupId, priority: Priority) {
         // With few candidates, the standby might share the primary's detour.
         (0..MAX_DETOUR_COUNT).for_each(|_| add_detour(state, id, Duration::ZERO));
     }
+    record_silent_relays(state, id);
     let RouteSelection {
         route,
         blocking_error,
@@ -187,8 +188,9 @@ fn plan_build(state: &mut State, id: GroupId, priority: Priority) {
     } = select_route(state, id, priority);
     state.groups[id].builds.set_blocking_error(blocking_error);
     if let Some(route) = route {
-        for route in select_racing_routes(state, id, route, priority) {
-            start_build(state, id, route, priority);
+        start_build(state, id, route, priority);
+        if priority != Priority::Standby && state.groups[id].circuits.start_third_circuit(now) {
+            start_racing_builds(state, id, priority, MAX_RACING_ROUTE_COUNT - 1);
         }
     } else {
         let delay = match (priority, retry_time) {
@@ -211,35 +213,60 @@ fn plan_build(state: &mut State, id: GroupId, priority: Priority) {
     }
 }
 
-/// Returns `first_route`, and for a third circuit the routes that race it. Any guard or middle may be among
-/// the failed relays, and each attempt through one would cost a handshake's timeout.
-fn select_racing_routes(
-    state: &mut State,
-    id: GroupId,
-    first_route: Route,
-    priority: Priority,
-) -> Vec<Route> {
-    let (group, now) = (&mut state.groups[id], state.now);
-    let mut routes = vec![first_route];
-    if priority == Priority::Standby || !group.circuits.start_third_circuit(now) {
-        return routes;
+/// Makes routes avoid the silent relays of a group that needs a third circuit, without the wait for a
+/// handshake's timeout. A guard could fail the handshake with a middle just as well.
+fn record_silent_relays(state: &mut State, id: GroupId) {
+    let group = &state.groups[id];
+    if !group.circuits.has_silent_pair() {
+        return;
     }
-    let mut request = group.create_route_request(priority, LOW_PRIORITY_PROBE_DELAY, now);
-    while routes.len() < group.builds.count_free_slots().min(MAX_RACING_ROUTE_COUNT) {
-        let middle_step = routes
-            .last()
-            .map(|route| route.get_step_to(HopRole::Middle));
-        request.stalled_steps.extend(middle_step);
+    let steps = Vec::from_iter(group.circuits.iter_silent_steps());
+    let has_silent_guard = steps.iter().any(|step| step.role == HopRole::Guard);
+    for step in steps {
+        (state.policy).record_step_failure(step, ExtendFailure::Unreachable, state.now);
+        // As after the failure of two middles, the race would otherwise have only two routes.
+        if has_silent_guard && step.role == HopRole::Middle {
+            state.paths[group.path_id].remove_middle(step.to, state.now);
+        }
+    }
+}
+
+/// Adds the routes that a further failure calls for to the running builds, which may all be waiting for
+/// failed relays.
+pub fn extend_race(state: &mut State, id: GroupId) {
+    let (Some(group), now) = (state.groups.get(id), state.now) else {
+        return;
+    };
+    let priority = group.priority;
+    let may_start = group.circuits.has_silent_pair()
+        && group.get_build_time(priority) <= now
+        && state.retry_budget.get_repair_time(Repair::Stream, now) <= now;
+    if group.builds.has_timely_build()
+        && (group.circuits.is_racing()
+            || (may_start && state.groups[id].circuits.start_third_circuit(now)))
+    {
+        record_silent_relays(state, id);
+        start_racing_builds(state, id, priority, MAX_RACING_ROUTE_COUNT);
+    }
+}
+
+/// Builds up to `max_count` routes without a recent failure that no running build has. Any guard or middle
+/// may be among the failed relays, and each attempt through one would cost a handshake's timeout.
+fn start_racing_builds(state: &mut State, id: GroupId, priority: Priority, max_count: usize) {
+    for _ in 0..max_count.min(state.groups[id].builds.count_free_slots()) {
+        let (group, now) = (&state.groups[id], state.now);
+        let mut request = group.create_route_request(priority, LOW_PRIORITY_PROBE_DELAY, now);
+        let routes = group.builds.iter().map(|build| &build.route);
+        (request.stalled_steps).extend(routes.map(|route| route.get_step_to(HopRole::Middle)));
         let selection = (state.policy).select_route(&mut state.paths[group.path_id], &request, now);
         match selection
             .route
-            .filter(|_| selection.blocking_error.is_none())
+            .filter(|route| !state.policy.has_recent_failure(route, now))
         {
-            Some(route) => routes.push(route),
+            Some(route) => start_build(state, id, route, priority),
             None => break,
         }
     }
-    routes
 }
 
 /// No standby is disjoint from a primary whose middle is the other guard. So its streams move to the

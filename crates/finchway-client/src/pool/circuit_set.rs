@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use finchway_protocol::hop::HopRole;
 use finchway_scheduler::TokenBucket;
 use finchway_transport::CircuitHealth;
 
@@ -10,7 +11,7 @@ use super::{
 };
 use crate::{
     policy::Path,
-    route::Route,
+    route::{Route, Step},
     status::{CircuitState, CircuitStatus, HopStatus},
 };
 
@@ -59,6 +60,8 @@ pub struct Circuit {
     pub build_duration: Duration,
     /// When the circuit became overdue or stalled.
     stalled_at: Option<Instant>,
+    /// See [`CircuitEvent::SilentHop`](super::event::CircuitEvent::SilentHop).
+    silent_hop: Option<HopRole>,
 }
 
 /// A circuit's defects, the worst first. A lesser rank is a better circuit.
@@ -105,13 +108,16 @@ impl CircuitSet {
     /// Returns whether the streams wait because of a stall, and not of a teardown or a shutdown.
     pub fn has_stalled_streams(&self) -> bool {
         self.find_unresolved_stall().is_some()
+            || self.has_silent_pair()
             || (self.primary.iter())
                 .any(|primary| primary.stalled_at.is_some() && !primary.is_obsolete)
     }
 
     /// Returns whether the streams have a circuit that is known to work.
     pub fn has_working_primary(&self) -> bool {
-        self.has_healthy_primary() && self.find_unresolved_stall().is_none()
+        self.has_healthy_primary()
+            && self.find_unresolved_stall().is_none()
+            && !self.has_silent_pair()
     }
 
     /// Returns the circuit whose stall the streams are waiting out, while the other one has neither
@@ -129,6 +135,31 @@ impl CircuitSet {
         self.iter().filter_map(|circuit| circuit.stalled_at).count() == 2
     }
 
+    /// Returns whether one circuit has a silent relay that the other avoids, and the other has one too
+    /// or has stalled. Two silent guards suggest the client's own line instead.
+    pub fn has_silent_pair(&self) -> bool {
+        let (Some(primary), Some(standby)) = (&self.primary, &self.standby) else {
+            return false;
+        };
+        let is_pair = |silent: &Circuit, other: &Circuit| {
+            (silent.get_silent_step()).is_some_and(|step| !other.route.contains_node(step.to))
+                && (other.silent_hop.is_some() || other.stalled_at.is_some())
+        };
+        (is_pair(primary, standby) || is_pair(standby, primary))
+            && (self.iter()).any(|circuit| circuit.silent_hop != Some(HopRole::Guard))
+    }
+
+    /// Yields the step to each circuit's silent relay.
+    pub fn iter_silent_steps(&self) -> impl Iterator<Item = Step> {
+        self.iter().filter_map(Circuit::get_silent_step)
+    }
+
+    pub fn record_silent_hop(&mut self, id: CircuitId, role: Option<HopRole>) {
+        if let Some(circuit) = self.iter_mut().find(|circuit| circuit.id == id) {
+            circuit.silent_hop = role;
+        }
+    }
+
     pub fn has_had_standby(&self) -> bool {
         self.has_had_standby
     }
@@ -143,6 +174,18 @@ impl CircuitSet {
     /// Returns the earliest time for another build for the streams, or `None` if nothing delays it. Two
     /// circuits are disjoint if they share only `min_shared_count` relays.
     pub fn get_third_circuit_time(&self, min_shared_count: usize) -> Option<Instant> {
+        let stall_time = self.compute_time_after_stalls(min_shared_count);
+        if !self.has_silent_pair() {
+            return stall_time;
+        }
+        let silence_time = self.third_circuit.get_silence_hedge_time();
+        match self.has_healthy_primary() && !self.has_two_stalls() {
+            true => silence_time,
+            false => stall_time.min(silence_time),
+        }
+    }
+
+    fn compute_time_after_stalls(&self, min_shared_count: usize) -> Option<Instant> {
         let hedge_time = self.find_unresolved_stall().and_then(|circuit| {
             let round_trip = circuit.round_trip.unwrap_or(circuit.build_duration / 2);
             let time = (self.third_circuit).compute_hedge_time(circuit.stalled_at?, round_trip);
@@ -164,11 +207,17 @@ impl CircuitSet {
 
     /// Returns whether builds for the streams that start at `now` are for a third circuit.
     pub fn start_third_circuit(&mut self, now: Instant) -> bool {
-        let is_hedge = self.find_unresolved_stall().is_some() && !self.has_two_stalls();
+        let is_hedge = self.has_silent_pair()
+            || (self.find_unresolved_stall().is_some() && !self.has_two_stalls());
         if is_hedge {
             self.third_circuit.start_hedge(now);
         }
         is_hedge || self.has_two_stalls()
+    }
+
+    /// Returns whether the running builds are for a third circuit.
+    pub fn is_racing(&self) -> bool {
+        self.third_circuit.is_hedging() || self.has_two_stalls()
     }
 
     /// Returns whether a hedge was running, and has become unnecessary.
@@ -345,12 +394,28 @@ impl CircuitSet {
             primary.active_at = Some(now);
         }
         let previous_id = self.primary.as_ref().map(|primary| primary.id);
+        if let (Some(primary), Some(standby)) = (&self.primary, &self.standby)
+            && primary.silent_hop.is_some()
+            && standby.silent_hop.is_none()
+            && standby.stalled_at.is_none()
+        {
+            // The standby's relays have their heartbeats, so a transfer need not wait for its answer.
+            self.stall_overdue_primary(now);
+        }
         let is_third_circuit = new_circuit.is_some()
-            && self.has_two_stalls()
+            && (self.has_two_stalls() || self.has_silent_pair())
             && self.third_circuit.record_circuit(now);
         if new_circuit.is_some() {
             self.third_circuit.end_hedge();
-            self.stall_overdue_circuits(now);
+            if self.has_silent_pair() {
+                self.mark_obsolete(|circuit| circuit.silent_hop.is_some());
+            }
+            // A new circuit has answered where the standby of an overdue primary has not. So both rank below it.
+            if self.stall_overdue_primary(now)
+                && let Some(standby) = &mut self.standby
+            {
+                standby.is_obsolete = true;
+            }
         }
         let circuits = [self.primary.take(), self.standby.take(), new_circuit];
         let mut circuits: Vec<_> = circuits.into_iter().flatten().collect();
@@ -409,6 +474,7 @@ impl CircuitSet {
             (
                 circuit.get_rank(),
                 circuit.route.count_shared_relays(&primary.route),
+                circuit.silent_hop.is_some(),
                 !circuit.is_shorter_former_primary(primary),
                 circuit.active_at,
             )
@@ -423,17 +489,17 @@ impl CircuitSet {
         circuits
     }
 
-    /// A new circuit has answered where the standby of an overdue primary has not. So both rank below it.
-    fn stall_overdue_circuits(&mut self, now: Instant) {
+    /// Returns whether the primary was overdue.
+    fn stall_overdue_primary(&mut self, now: Instant) -> bool {
         let primary = self.primary.as_mut();
-        if let Some(primary) = primary.filter(|primary| primary.health == CircuitHealth::Overdue) {
-            primary.health = CircuitHealth::Stalled;
-            let route = primary.route.clone();
-            self.record_route_failure(&route, now);
-            self.standby
-                .iter_mut()
-                .for_each(|standby| standby.is_obsolete = true);
-        }
+        let Some(primary) = primary.filter(|primary| primary.health == CircuitHealth::Overdue)
+        else {
+            return false;
+        };
+        primary.health = CircuitHealth::Stalled;
+        let route = primary.route.clone();
+        self.record_route_failure(&route, now);
+        true
     }
 
     /// Returns when the streams may move, if only the rate limit keeps them from a better circuit.
@@ -488,8 +554,13 @@ impl CircuitSet {
     }
 
     /// Returns when an equal route replaces the standby, which relays count in full if it was active.
+    /// If its middle is silent, that is at once: a busy primary reports the same fault up to 0.7 s later.
     pub fn get_replacement_time(&self) -> Option<Instant> {
-        Some(self.standby.as_ref()?.active_at? + STANDBY_REPLACEMENT_DELAY)
+        let standby = self.standby.as_ref()?;
+        match standby.has_silent_middle() {
+            true => Some(standby.built_at),
+            false => Some(standby.active_at? + STANDBY_REPLACEMENT_DELAY),
+        }
     }
 }
 
@@ -506,6 +577,7 @@ impl Circuit {
             built_at: now,
             build_duration: Duration::ZERO,
             stalled_at: None,
+            silent_hop: None,
         }
     }
 
@@ -516,6 +588,14 @@ impl Circuit {
     /// Returns whether streams may move to the circuit although their own has not stalled.
     pub fn accepts_optional_move(&self) -> bool {
         self.is_healthy() && !self.was_slow
+    }
+
+    pub fn has_silent_middle(&self) -> bool {
+        self.silent_hop == Some(HopRole::Middle)
+    }
+
+    fn get_silent_step(&self) -> Option<Step> {
+        Some(self.route.get_step_to(self.silent_hop?))
     }
 
     pub fn is_shorter_than(&self, round_trip: Option<Duration>) -> bool {

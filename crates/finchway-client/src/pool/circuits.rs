@@ -79,6 +79,7 @@ pub fn handle_event(state: &mut State, id: CircuitId, event: CircuitEvent) {
                 now,
             );
             update_group(state, group_id, None);
+            builds::extend_race(state, group_id);
         }
         CircuitEvent::HopFailed { position, failure } => {
             let group = &state.groups[group_id];
@@ -114,6 +115,14 @@ pub fn handle_event(state: &mut State, id: CircuitId, event: CircuitEvent) {
             handle_built(state, group_id, id, route, is_resume_only)
         }
         CircuitEvent::Health(health) => handle_health(state, group_id, id, health),
+        CircuitEvent::SilentHop(role) => {
+            (state.groups[group_id].circuits).record_silent_hop(id, role);
+            if state.groups[group_id].circuits.has_silent_pair() {
+                raise_priority(state, group_id);
+            }
+            update_group(state, group_id, None);
+            builds::extend_race(state, group_id);
+        }
         CircuitEvent::RoundTrip(round_trip) => {
             (state.groups[group_id].circuits).record_round_trip(id, round_trip);
         }
@@ -262,23 +271,35 @@ fn handle_built(
             state.release_circuit(build.id);
         }
     }
+    // A guard could report middles as silent to have them replaced.
+    for other in state.groups[group_id].circuits.iter() {
+        if other.has_silent_middle() {
+            state.policy.record_delayed_middle(&other.route, now);
+        }
+    }
     update_group(state, group_id, Some(circuit));
 }
 
 fn handle_health(state: &mut State, group_id: GroupId, id: CircuitId, health: CircuitHealth) {
     if matches!(health, CircuitHealth::Overdue | CircuitHealth::Stalled) {
-        // A relay that is draining or full admits only a resume.
-        let priority = match state.has_opened_stream(group_id) {
-            true => Priority::Resume,
-            false => Priority::Open,
-        };
-        let group = &mut state.groups[group_id];
-        group.priority = group.priority.min(priority);
+        raise_priority(state, group_id);
     }
     let group = &mut state.groups[group_id];
     (group.circuits).delay_moves(state.retry_budget.get_move_delay(state.now), state.now);
     (group.circuits).record_health(id, health, &mut state.paths[group.path_id], state.now);
     update_group(state, group_id, None);
+    builds::extend_race(state, group_id);
+}
+
+/// Makes the group's next build one for streams that wait.
+fn raise_priority(state: &mut State, group_id: GroupId) {
+    // A relay that is draining or full admits only a resume.
+    let priority = match state.has_opened_stream(group_id) {
+        true => Priority::Resume,
+        false => Priority::Open,
+    };
+    let group = &mut state.groups[group_id];
+    group.priority = group.priority.min(priority);
 }
 
 fn remove_failed_circuit(state: &mut State, group_id: GroupId, id: CircuitId, route: Route) {

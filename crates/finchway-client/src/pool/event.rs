@@ -93,6 +93,8 @@ pub enum CircuitEvent {
         is_resume_only: bool,
     },
     Health(CircuitHealth),
+    /// The guard or middle whose heartbeat is overdue at the node before it. No later hop can cause this.
+    SilentHop(Option<HopRole>),
     /// The shortest round trip to the far end so far, or behind seconds of queue the smoothed one.
     RoundTrip(Duration),
     /// A hop has announced its shutdown in a report that it authenticated.

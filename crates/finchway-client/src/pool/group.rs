@@ -271,6 +271,7 @@ impl Group {
                 .builds
                 .iter()
                 .filter_map(|build| build.stalled_step)
+                .chain(self.circuits.iter_silent_steps().filter(|_| is_standby))
                 .collect(),
             is_resume: priority.is_resume(),
             is_standby,

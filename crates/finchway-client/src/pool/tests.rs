@@ -13,5 +13,6 @@ mod recovery;
 mod relay_changes;
 mod repeated_requests;
 mod route_comparison;
+mod silent_relays;
 mod simulation;
 mod spares;

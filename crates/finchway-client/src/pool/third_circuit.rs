@@ -50,8 +50,17 @@ impl ThirdCircuitLimit {
             .max(self.next_build_time)
     }
 
+    /// Returns the earliest time for a hedge while relays are silent, or `None` if it continues one.
+    pub fn get_silence_hedge_time(&self) -> Option<Instant> {
+        (!self.is_hedging).then(|| self.next_hedge_time.max(self.next_build_time))
+    }
+
     pub fn start_hedge(&mut self, now: Instant) {
         (self.next_hedge_time, self.is_hedging) = (now + MIN_INTERVAL, true);
+    }
+
+    pub fn is_hedging(&self) -> bool {
+        self.is_hedging
     }
 
     /// Returns whether a hedge was running.

@@ -136,6 +136,12 @@ impl Engine {
             WorkerCommand::TimeoutWarning { key, is_active } => self
                 .forwarder
                 .send_timeout_warning(key, is_active, &mut self.links, &mut self.context),
+            WorkerCommand::NextHopSilent { key, is_silent } => self.forwarder.send_middle_silence(
+                key,
+                is_silent,
+                &mut self.links,
+                &mut self.context,
+            ),
             WorkerCommand::Violation(key, error) => {
                 self.forwarder
                     .reject_circuit_input(key, error, &mut self.links, &mut self.context)

@@ -5,6 +5,7 @@ use std::{iter, mem, time::Instant};
 use finchway_protocol::{
     ProtocolError,
     frame::{CircuitId, Frame},
+    hop::HopRole,
     reason::TeardownReason,
 };
 use smallvec::SmallVec;
@@ -90,6 +91,13 @@ impl Engine {
                 self.sessions
                     .handle_stall_notice(key, &mut self.forwarder, &mut self.context);
             }
+            Frame::MiddleSilent { is_silent, .. } => self.forwarder.report_silent_hop(
+                key,
+                HopRole::Middle,
+                is_silent,
+                &self.links,
+                &mut self.context,
+            ),
             Frame::Activate { .. } => self.forwarder.handle_activation(key, &mut self.context),
             Frame::Deactivate { .. } => self.forwarder.handle_deactivation(key),
             Frame::Readmit { .. } => {

@@ -4,6 +4,7 @@ use std::mem;
 
 use finchway_protocol::{
     handshake::HandshakeRequest,
+    hop::HopRole,
     identity::Identity,
     message::{ControlMessage, StreamToken, Target},
     reason::TeardownReason,
@@ -32,6 +33,8 @@ pub(super) struct Client {
 pub(super) struct ClientCircuit {
     pub address: Address,
     pub health: CircuitHealth,
+    /// The fields of each [`CircuitUpdate::HopSilent`] so far.
+    pub silence_changes: Vec<(HopRole, bool)>,
     path: Vec<usize>,
     hop_count: usize,
     /// Unique to the circuit.
@@ -115,6 +118,7 @@ impl Client {
                 hop_count: 0,
                 handshake,
                 health: CircuitHealth::Responsive,
+                silence_changes: Vec::new(),
             });
         }
     }
@@ -222,6 +226,8 @@ impl Client {
                     )),
                 );
             }
+        } else if let CircuitUpdate::HopSilent { role, is_silent } = update {
+            circuit.silence_changes.push((role, is_silent));
         } else if !matches!(update, CircuitUpdate::RoundTrip(_)) {
             node.post_to_circuit(address, CircuitCommand::Close(TeardownReason::Finished));
             self.circuits.remove(index);

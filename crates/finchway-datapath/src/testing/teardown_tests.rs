@@ -2,6 +2,8 @@
 
 use std::{ops::Range, time::Duration};
 
+use finchway_protocol::hop::HopRole;
+
 use super::{
     case::Case,
     network::{CLIENT, ENDPOINT, EXIT},
@@ -38,6 +40,24 @@ fn count_teardowns(case: &Case, node: usize) -> u64 {
         .teardown_counts
         .iter()
         .sum()
+}
+
+#[test]
+fn client_learns_of_a_silent_guard_or_middle_and_of_no_later_hop() {
+    for (node, role) in [
+        (GUARD, Some(HopRole::Guard)),
+        (MIDDLE, Some(HopRole::Middle)),
+        (EXIT, None),
+        (ENDPOINT, None),
+    ] {
+        let case = run_with_pauses(&[(node, 0..1500)], 3000);
+        let expected = role.iter().flat_map(|role| [(*role, true), (*role, false)]);
+        assert_eq!(
+            case.client.circuits[0].silence_changes,
+            Vec::from_iter(expected),
+            "node {node}"
+        );
+    }
 }
 
 #[test]

@@ -183,6 +183,20 @@ fn loss_during_a_short_burst_is_noticed_within_a_second() {
 }
 
 #[test]
+fn silent_link_stalls_only_a_receiver_of_bulk_after_a_long_gap() {
+    for (is_bulk, gap_ms, expects_stall) in
+        [(true, 650, true), (true, 300, false), (false, 650, false)]
+    {
+        let mut path = Path::new();
+        path.ends[1].expect_transfer(None, path.now);
+        path.send_cell(0, Some(is_bulk));
+        assert_eq!(path.find_stall(gap_ms), None);
+        path.ends[1].handle_silent_link(path.now);
+        assert_eq!(path.ends[1].is_stalled(), expects_stall);
+    }
+}
+
+#[test]
 fn moved_transfer_may_wait_a_second_for_its_first_receipt() {
     let mut path = Path::new();
     path.ends[0].expect_transfer(None, path.now);

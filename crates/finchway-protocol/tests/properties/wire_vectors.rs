@@ -73,6 +73,13 @@ fn frames_match_their_vectors() {
         (Frame::Demote { circuit_id }, "10 ac02"),
         (Frame::Deactivate { circuit_id }, "11 ac02"),
         (Frame::Readmit { circuit_id }, "18 ac02"),
+        (
+            Frame::MiddleSilent {
+                circuit_id,
+                is_silent: true,
+            },
+            "1a ac02 01",
+        ),
         (Frame::DeliveryRequest, "1c"),
         (
             Frame::Delivered {

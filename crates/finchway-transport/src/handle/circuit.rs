@@ -4,6 +4,7 @@ use finchway_datapath::{Address, CircuitCommand, CircuitHealth, Command, MAX_STR
 use finchway_protocol::{
     frame::CircuitPurpose,
     handshake::{HandshakeError, HandshakeReply, HopKeys, OnionPublicKey},
+    hop::HopRole,
     identity::Identity,
     message::{ControlMessage, HopAddress},
     onion::{MAX_HOP_COUNT, Onion, Report},
@@ -54,6 +55,8 @@ struct CircuitState {
     draining_position: Option<u8>,
     is_activation_refused: bool,
     health: CircuitHealth,
+    is_guard_silent: bool,
+    is_middle_silent: bool,
     round_trip: Option<Duration>,
     teardown: Option<Report>,
 }
@@ -231,6 +234,17 @@ impl Circuit {
             .await
     }
 
+    /// Returns the first hop whose heartbeat is overdue at the node before it, once that differs from
+    /// `previous`. Only a guard or middle can be that hop.
+    pub async fn wait_for_silent_hop(&self, previous: Option<HopRole>) -> Option<HopRole> {
+        self.wait_for_state(|state| {
+            let role = (state.is_guard_silent.then_some(HopRole::Guard))
+                .or(state.is_middle_silent.then_some(HopRole::Middle));
+            (role != previous).then_some(role)
+        })
+        .await
+    }
+
     /// Returns the latest round trip to the far end, if one has been measured.
     pub fn get_round_trip(&self) -> Option<Duration> {
         self.state.borrow().round_trip
@@ -332,6 +346,13 @@ impl CircuitNotifier {
 
     pub fn report_health(&self, health: CircuitHealth) {
         self.state.send_modify(|state| state.health = health);
+    }
+
+    pub fn report_silent_hop(&self, role: HopRole, is_silent: bool) {
+        self.state.send_modify(|state| match role {
+            HopRole::Guard => state.is_guard_silent = is_silent,
+            _ => state.is_middle_silent = is_silent,
+        });
     }
 
     pub fn report_teardown(&self, report: Report) {

@@ -1,21 +1,38 @@
 //! Tells the ends of a circuit that one of its links has fallen silent.
 
-use finchway_protocol::{frame::Frame, reason::TeardownReason};
+use finchway_protocol::{frame::Frame, hop::HopRole, reason::TeardownReason};
 
 use super::Forwarder;
 use crate::{
     circuit::channel::Role,
-    command::WorkerCommand,
+    command::{FailoverCommand, WorkerCommand},
+    effect::CircuitUpdate,
     engine::{context::Context, links::Links},
     table::{Address, ChannelKey, LinkKey},
 };
 
 impl Forwarder {
-    /// Tells both ends of the link's forwarded circuits that its heartbeat is overdue. A circuit that
-    /// ends here has the link's own timeout.
+    /// Tells both ends of the link's forwarded circuits when its heartbeat becomes overdue. A circuit
+    /// that ends here has the link's own timeout.
     pub fn report_overdue_link(&mut self, link: LinkKey, links: &mut Links, context: &mut Context) {
+        let Some(is_silent) = links[link].take_overdue_change(context.now) else {
+            return;
+        };
         for key in links[link].collect_channels() {
-            if self.get_multiplexer(key).is_none() {
+            match self.channels[key].role {
+                Role::Forwarding(Address {
+                    worker,
+                    key: inbound,
+                }) if !self.channels[key].is_inbound => {
+                    let command = WorkerCommand::NextHopSilent {
+                        key: inbound,
+                        is_silent,
+                    };
+                    context.send_command(worker, command);
+                }
+                _ => self.report_silent_hop(key, HopRole::Guard, is_silent, links, context),
+            }
+            if is_silent && self.get_multiplexer(key).is_none() {
                 self.forward_stall_notice(key, context);
                 // If the link recovers, the other end's probes show that to an end whose own probe
                 // is queued behind its bulk cells.
@@ -26,6 +43,49 @@ impl Forwarder {
                     self.request_stall_notice(key, links, context);
                 }
             }
+        }
+    }
+
+    /// Does nothing unless `key` is a client's end of a circuit.
+    pub fn report_silent_hop(
+        &self,
+        key: ChannelKey,
+        role: HopRole,
+        is_silent: bool,
+        links: &Links,
+        context: &mut Context,
+    ) {
+        let channel = &self.channels[key];
+        if !channel.is_inbound && links[channel.link].is_client_link() {
+            context.report_circuit(key, CircuitUpdate::HopSilent { role, is_silent });
+            if is_silent {
+                let command = WorkerCommand::Failover(key, FailoverCommand::HandleSilentHop);
+                context.send_command(context.index, command);
+            }
+        }
+    }
+
+    /// Does nothing unless this node is the guard of the circuit whose inbound channel is `key`.
+    pub fn send_middle_silence(
+        &mut self,
+        key: ChannelKey,
+        is_silent: bool,
+        links: &mut Links,
+        context: &mut Context,
+    ) {
+        if let Some(channel) = self.channels.get(key)
+            && links[channel.link].is_client_link()
+        {
+            let (link, circuit_id) = (channel.link, channel.get_circuit_id());
+            self.send_paced_frame(
+                link,
+                &Frame::MiddleSilent {
+                    circuit_id,
+                    is_silent,
+                },
+                links,
+                context,
+            );
         }
     }
 

@@ -102,6 +102,7 @@ impl Sessions {
             }
             FailoverCommand::ForgetStandby(standby) => monitor.forget_standby(standby),
             FailoverCommand::MarkStandbyVerified => monitor.mark_standby_verified(now),
+            FailoverCommand::HandleSilentHop => monitor.prober.handle_silent_link(now),
             FailoverCommand::MarkSlow { standby_round_trip } => {
                 monitor.mark_slow(standby_round_trip, now)
             }
