@@ -45,6 +45,8 @@ pub struct Disruption<'a> {
     pub is_at_stream_end: bool,
     /// Until the circuit was torn down at this end. `None` if the fault requires no teardown there.
     pub teardown_delay: Option<Duration>,
+    /// The start of the fault. A draining relay still takes streams, which it cannot have delayed before.
+    pub start_time: Duration,
     /// At a client that left the circuit: when its application got data again, or the reset.
     pub recovery_time: Option<Duration>,
     pub flow: Option<FlowName<'a>>,
@@ -310,6 +312,10 @@ impl<'a> Attachment<'a> {
                 && fault.kind != FaultKind::ChangeAddress
                 && (position == 0 || is_far_end),
             teardown_delay,
+            start_time: match fault.kind {
+                FaultKind::Terminate => fault.period.start.max(self.period.start),
+                _ => fault.period.start,
+            },
             recovery_time: self
                 .find_recovery_time(|time| {
                     flow.map_or(time, |flow| load.find_end_of_wait(flow, time))

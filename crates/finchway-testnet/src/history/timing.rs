@@ -200,7 +200,8 @@ impl FaultTiming {
         } else {
             &mut self.recovery_after_timeout
         };
-        worst_case.record_sample(recovery_time.saturating_sub(start_time), describe_context);
+        let wait = recovery_time.saturating_sub(disruption.start_time);
+        worst_case.record_sample(wait, describe_context);
         !has_other_faults
     }
 }

@@ -19,6 +19,24 @@ fn correct_moves_pass() {
 }
 
 #[test]
+fn recovery_from_a_drain_counts_from_the_move_to_that_relay_and_from_a_kill_does_not() {
+    let compute_recovery_ms = |kind, start_ms| {
+        let mut records = load_moves("", |_| {});
+        records.faults[0].kind = kind;
+        records.faults[0].period.start = Duration::from_millis(start_ms);
+        let faults = HistoryReport::new(&records).unwrap().faults;
+        faults.recovery_after_kill.max_ms
+    };
+    let (drain, kill) = (FaultKind::Terminate, FaultKind::Kill);
+    assert_eq!(
+        compute_recovery_ms(drain, 4000),
+        compute_recovery_ms(kill, 4000)
+    );
+    assert!(compute_recovery_ms(drain, 0) > compute_recovery_ms(drain, 4000));
+    assert!(compute_recovery_ms(drain, 0) < compute_recovery_ms(kill, 0));
+}
+
+#[test]
 fn repeated_bytes_lost_bytes_or_a_stale_epoch_at_a_move_violate_p2() {
     for (repeated_bytes, lost_bytes, new_epoch, expected_detail) in [
         (1000, 0, 1, "were sent"),
