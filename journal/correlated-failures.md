@@ -62,6 +62,8 @@ With 20% cut off, 1.4 to 2.2% of the streams still exceed 1.5 s:
 - **The answer was lost.** The stall notice takes up to 0.85 s, and the whole stall 2.0 to 2.7 s. One stream first moved after 2.3 s although its request had been sent at the fault; we did not find why.
 - **An upload times no probes**, and the far end's request cannot reach it over a failed standby. It waits for the teardown.
 
+[Silent relays](silent-relays.md) continues with these.
+
 ## Not built
 
 | Option | Why not |

@@ -22,8 +22,10 @@ No run had a false teardown. In the 13 runs with 1% loss, a download's gap excee
 
 **Test.** `sender_of_periodic_bursts_notices_the_loss_of_one_within_a_second` failed before, with 1,355 ms.
 
-## Open: a fault within a burst
+## A fault within a burst
 
-If the burst's first receipt has returned, only the receiver can notice, and it still waits 1.2 s. To it the circuit looks like a download that starts fast and then gets a saturated relay's share.
-A shorter initial tolerance was the first of the six wrong versions: 607 moves in `many-links`, and 3 s more for chat. We did not repeat that attempt.
-`loss_during_a_short_burst_is_noticed_within_a_second` is expected to fail.
+If the burst's first receipt has returned, only the receiver can notice, and it still waited 1.2 s. To it the circuit looks like a download that starts fast and then gets a saturated relay's share.
+A shorter initial tolerance was the first of the six wrong versions: 607 moves in `many-links`, and 3 s more for chat.
+
+**Fix.** Those were new circuits. A burst that begins on an established one now has the limit of 0.55 s at its receiver too. `loss_during_a_short_burst_is_noticed_within_a_second` was expected to fail, and passes.
+[Silent relays](../silent-relays.md#cost) has the moves without a fault, which were measured with this change.
