@@ -76,3 +76,16 @@ After a pause no slot is free until the teardown, and a circuit that streams hav
 
 An exit or endpoint still exceeds the ceiling, since no other node can take its streams. Its reserve for standbys was the whole
 capacity, and is now one circuit for each stream that it holds.
+
+## Verifying a move
+
+We looked again for a way to keep clients without streams out of the reserve for moves, and found none.
+
+| Option | Verdict |
+|---|---|
+| A blinded token from the stream's exit | Any client can open a stream and move it, so it costs an attacker one stream, or one exit of its own. It would add a primitive and a list of spent tokens to every relay |
+| The guard vouches for a move | It sees no failure if the stream comes from the client's other guard, which is the case that needs the reserve most |
+| A relay opens the reserve only after it has seen a failure | The target of a move usually has no link to the failed relay, and a stall causes moves before any teardown |
+| A share of the reserve for each link | It limits one guard's clients together, so an attacker refuses their moves, and uses other guards for the rest |
+
+The client alone decides when a stream moves, so a false move can always be made a true one. None of these was built.

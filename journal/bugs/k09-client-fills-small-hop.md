@@ -42,3 +42,22 @@ Not traced. One guess is that a demotion ends after 4 s, so that every second or
 **The scenario is not reliable yet.** `greedy-low-rate:short:fast-guard` entered `must_pass` after eleven passes, and then failed CI on the newest kernel: 24 opens of the other client were refused.
 The slower return of the allowance is not the cause: with seven seeds on two kernels, 2 of 14 runs failed before that change and none after it. All three failures were on the newest kernel, and none was traced.
 So the bug is open in some runs, and the scenario is an expected failure with the same checks.
+
+## The remaining causes
+
+**Sessions that poll.** The guess was right. A demotion expired after 4 s, and the exit sent the whole next reply before a new one could reach it. The client then subtracted those bytes from its share, although the exit had counted them.
+Its unit test shared that mistake, and now counts each reply as the exit does.
+
+The client now renews a demotion by a timer, until the circuit's next cells find room or it has been idle for 8 s. Longer intervals need nothing: bursts of 20 kB on every circuit that a relay admits then stay within its limit.
+A circuit counts from 1 s after it has exceeded 4 kB, instead of after 48 KiB, which sessions of 3 kB/s took 19 s to reach.
+
+**The scenario's rare failures.** By reading, the other client's downloads started together and waited for the pace. After a second of that, the relay's limit fell to 50%, below the greedy client's 52%, so they waited on and became a crowd.
+An excess had the same effect for 20 s. [Both](../bursts-that-fit.md) [rules](../slowed-lines.md#related-rules) have been replaced.
+
+**Result.** The independent script with 150 polling sessions has 0 of 20 failed requests instead of 8 to 12, and the one with 200 overloaded UDP flows 0 of 140 instead of up to 11 (one run each).
+
+**Tests.** `sessions_that_poll_stay_below_the_limit_of_a_hop`, `a_burst_is_served_beside_the_low_rate_share_of_one_client`, `uplink_of_a_known_capacity_admits_new_users_as_soon_as_an_excess_has_ended`, and the scenario `polling-sessions`.
+
+**Cost.** One frame every 2 to 3 s for each demoted circuit.
+
+**What remains.** Until each session has polled twice, the hop sees the whole load, and refuses others. Two busy clients, or a modified one, look to a later hop exactly like many users, whom P5 requires it to refuse.

@@ -1,6 +1,6 @@
 # Scenarios for K66 and K67, and a slow recovery after SIGTERM
 
-Independent models' tests found K66 and K67 in real time. Both are open. These figures are of 4f594f10 in virtual time; 0.3.0 was not run.
+Independent models' tests found K66 and K67 in real time. K67 has [since been fixed](k67-burst-that-fits-is-refused.md). These figures are of 4f594f10 in virtual time; 0.3.0 was not run.
 
 ## K66: `collapsed-middle`
 
