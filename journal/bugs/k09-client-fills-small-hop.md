@@ -51,12 +51,13 @@ Its unit test shared that mistake, and now counts each reply as the exit does.
 The client now renews a demotion by a timer, until the circuit's next cells find room or it has been idle for 8 s. Longer intervals need nothing: bursts of 20 kB on every circuit that a relay admits then stay within its limit.
 A circuit counts from 1 s after it has exceeded 4 kB, instead of after 48 KiB, which sessions of 3 kB/s took 19 s to reach.
 
-**The scenario's rare failures.** By reading, the other client's downloads started together and waited for the pace. After a second of that, the relay's limit fell to 50%, below the greedy client's 52%, so they waited on and became a crowd.
-An excess had the same effect for 20 s. [Both](../bursts-that-fit.md) [rules](../slowed-lines.md#related-rules) have been replaced.
+**The scenario's rare failures.** Two limits lay below the greedy client's 52%. Our first guess was the 50% of a [lasting burst](../bursts-that-fit.md). We replaced that, and confined the halved limit after an excess to [lines that have slowed](../slowed-lines.md#related-rules).
+One of nine runs still failed, and a trace showed why. The greedy client's start caused drains, so the middle's throughput was 69.6% of its capacity for a second. It took that for a slowed line, and halved its limit for 20 s.
+The saturated rate is now at least the queue's, and the halving ends when the line carries its capacity again. Twelve runs on the newest kernel then had no failed stream, among them that seed.
 
 **Result.** The independent script with 150 polling sessions has 0 of 20 failed requests instead of 8 to 12, and the one with 200 overloaded UDP flows 0 of 140 instead of up to 11 (one run each).
 
-**Tests.** `sessions_that_poll_stay_below_the_limit_of_a_hop`, `a_burst_is_served_beside_the_low_rate_share_of_one_client`, `uplink_of_a_known_capacity_admits_new_users_as_soon_as_an_excess_has_ended`, and the scenario `polling-sessions`.
+**Tests.** `sessions_that_poll_stay_below_the_limit_of_a_hop`, `a_burst_is_served_beside_the_low_rate_share_of_one_client`, `uplink_of_a_known_capacity_admits_new_users_as_soon_as_an_excess_has_ended`, `halved_limit_ends_when_the_uplink_carries_its_capacity_again`, `drains_do_not_lower_the_saturated_rate`, and the scenario `polling-sessions`.
 
 **Cost.** One frame every 2 to 3 s for each demoted circuit.
 

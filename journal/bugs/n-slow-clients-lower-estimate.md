@@ -36,3 +36,6 @@ The pacer still holds other clients' chat, so the scenario's P3 and P4 stay expe
 ## Replaced
 
 [One classifier](../bottleneck-classifier.md) now covers links to relays too, and keeps the pacer at the line's known rate. The bound of eight links remains, and is in the threat model.
+
+Raising the bound to 64 links was tried. `many_clients_whose_downlinks_fill_together_do_not_limit_admission` still failed, and `one_link_that_hides_its_delay_outvotes_neither_many_links_nor_quiet_ones` broke.
+Only more traffic on an undelayed link can tell the two cases apart. [Such padding](../slowed-lines.md) made chat collapse on a line that had really slowed, so it was not kept.

@@ -480,8 +480,12 @@ fn check_slot(capacity: &Capacity, usage: &Usage, class: RequestClass) -> Result
 pub fn find_overload(capacity: &Capacity, usage: &Usage) -> Option<RefusalReason> {
     // Low-rate streams that overload has backlogged count as bulk for a while, so their share of a
     // full uplink dips although their demand has not.
-    let divisor = if usage.had_recent_overload { 2 } else { 1 };
-    let saturated_rate = capacity.saturated_rate.map(|rate| rate / divisor);
+    let saturated_rate = capacity.saturated_rate.map(|rate| {
+        match usage.had_recent_overload && capacity.is_below_capacity(rate) {
+            true => rate / 2,
+            false => rate,
+        }
+    });
     let suspected =
         (capacity.suspected_rate).filter(|queue| capacity.is_below_capacity(queue.rate));
     let [max_lasting_rate, max_rate] =

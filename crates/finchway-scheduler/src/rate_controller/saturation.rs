@@ -76,8 +76,11 @@ impl SaturationDetector {
         });
     }
 
-    /// Takes the recent rate of acknowledged bytes.
+    /// Takes the recent rate of acknowledged bytes, which refutes a lower one without a whole interval.
     pub fn record_delivery(&mut self, delivered_rate: f64) {
+        if (self.saturated_rate).is_some_and(|rate| delivered_rate > rate * MAX_RATE_RATIO) {
+            (self.saturated_interval_count, self.saturated_rate) = (0, None);
+        }
         (self.suspected_queue).take_if(|queue| delivered_rate > queue.rate * MAX_RATE_RATIO);
     }
 
@@ -116,12 +119,47 @@ impl SaturationDetector {
             self.saturated_interval_count += 1;
             let lifetime = LIFETIME_PER_INTERVAL * f64::from(self.saturated_interval_count);
             self.expires_at = pacer.sent_at + lifetime.min(MAX_LIFETIME);
-            self.saturated_rate =
-                (self.saturated_interval_count >= MIN_INTERVAL_COUNT).then_some(throughput);
+            // Drains keep the throughput below the line's rate.
+            self.saturated_rate = (self.saturated_interval_count >= MIN_INTERVAL_COUNT)
+                .then_some(throughput.max(rate));
         } else if pacer.sent_at > self.expires_at
             || (self.saturated_rate).is_none_or(|rate| throughput > rate * MAX_RATE_RATIO)
         {
             (self.saturated_interval_count, self.saturated_rate) = (0, None);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a detector after 3 s of blocked writes at `throughput`, behind a queue of `queue_rate`.
+    fn saturate_detector(queue_rate: f64, throughput: f64) -> SaturationDetector {
+        let mut detector = SaturationDetector::default();
+        detector.record_queue(queue_rate, true);
+        for time in (1..=24).map(|index| f64::from(index) / 8.0) {
+            detector.record_blocked_write(time);
+            detector.record_traffic(Point {
+                sent_at: time,
+                charged_bytes: time * throughput,
+                ..Point::default()
+            });
+        }
+        detector
+    }
+
+    #[test]
+    fn drains_do_not_lower_the_saturated_rate() {
+        assert_eq!(saturate_detector(1e6, 0.8e6).get_rate(), Some(1e6));
+    }
+
+    #[test]
+    fn short_burst_at_a_higher_rate_ends_the_saturation() {
+        let mut detector = saturate_detector(1e6, 1e6);
+        for (delivered_rate, expected) in [(1.2e6, Some(1e6)), (1.5e6, None)] {
+            detector.record_delivery(delivered_rate);
+            assert_eq!(detector.get_rate(), expected);
         }
     }
 }

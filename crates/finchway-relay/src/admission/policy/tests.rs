@@ -526,6 +526,17 @@ fn uplink_of_a_known_capacity_admits_new_users_as_soon_as_an_excess_has_ended() 
 }
 
 #[test]
+fn halved_limit_ends_when_the_uplink_carries_its_capacity_again() {
+    let mut node = Node::new();
+    node.capacity.uplink_rate = Some(100_000);
+    node.set_interactive_rate(52_000);
+    for (saturated_rate, expected) in [(65_000, Some(InteractiveLoad)), (95_000, None)] {
+        node.capacity.saturated_rate = Some(saturated_rate);
+        assert_eq!(node.find_circuit_refusal(Normal), expected);
+    }
+}
+
+#[test]
 fn first_queue_of_a_slowed_line_limits_the_low_rate_load_of_new_users() {
     let mut node = Node::new();
     node.capacity.uplink_rate = Some(2_500_000);
