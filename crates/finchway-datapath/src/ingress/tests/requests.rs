@@ -219,6 +219,23 @@ fn running_downloads_move_during_a_surge_of_requests() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a surge of first requests stalls a running download")]
+fn running_download_moves_every_second_during_a_surge_of_first_requests() {
+    let mut exit = Exit::new();
+    let key = exit.send_request(10, ENDLESS);
+    exit.run_for(3000);
+    (0..600).for_each(|_| _ = exit.send_request(10, ENDLESS));
+    for second in 0..12 {
+        let previous_bytes = exit.streams[key].received_bytes;
+        exit.run_for(1000);
+        assert!(
+            exit.streams[key].received_bytes > previous_bytes,
+            "known issue: a surge of first requests stalls a running download in second {second}"
+        );
+    }
+}
+
+#[test]
 fn requests_to_a_server_that_never_answers_delay_no_later_request() {
     run_in_both_modes(|mut exit| {
         (0..600).for_each(|_| _ = exit.send_later_request(10, 0));
