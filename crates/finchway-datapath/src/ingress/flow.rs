@@ -352,7 +352,7 @@ impl ServerFlow {
         );
         let max_arrival_bytes = std::mem::take(&mut self.max_arrival_bytes);
         let max_bytes = burst_bytes.max(if budget.is_measured() && budget.is_loaded() {
-            compute_growing_turn(buffer.get_unread_bytes(), false)
+            compute_growing_turn(buffer.get_unread_bytes(), budget.is_limiting())
         } else {
             // What arrives in one iteration of the event loop shows how fast the downlink is at least.
             2 * max_arrival_bytes

@@ -133,7 +133,7 @@ fn data_does_not_wait_for_a_late_turn_on_a_slow_line() {
 
 #[test]
 fn a_window_that_ends_in_a_short_segment_grows_unless_turns_wait_for_the_budget() {
-    for (download_count, expected_segment_count) in [(0, 3), (10, 3)] {
+    for (download_count, expected_segment_count) in [(0, 3), (10, 2)] {
         let mut exit = create_slow_exit(download_count);
         exit.run_for(3000);
         let key = exit.open_stream(20);
