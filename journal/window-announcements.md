@@ -68,6 +68,25 @@ Change 1 by itself, with shortened phases on Linux 7.3, as the mean of two seeds
 
 With both changes, `regional-exit` added 12 to 44 ms, with a median of 24, at 2.86 to 3.05 Mbit/s (three fresh seeds on each of three kernels). It had missed its 2.8 Mbit/s in four of five runs on the newest kernel.
 
+The commit "Let a short window grow also while the budget limits" has the variant "2 always".
+
+## At full size
+
+160 relays on an idle host with 32 cores, alternately, with three fresh seeds. Packets were 0.4 to 0.5 ms late at p99. The new build also has that day's other changes, among them the smaller overdraft, so the gain is not these two changes' alone.
+
+| | `b72fde2c` | Now | Required; aim |
+|---|--:|--:|--:|
+| Added p99 across saturated relays, ms | 43, 38, 36 | **40**, 34, 32 | 35; 28 |
+| The same in the first 15 s | 66, 59, 47 | 44, 36, **55** | 50; 28 |
+| Excess p90; p99 of all probes | 22 to 24; 41 to 48 | 22 to 23; 38 to 42 | |
+| Longest gap of a download, ms | 611, 626, 803 | 655, 623, 623 | 1,000 |
+| Downloads, Mbit/s | 62.3, 63.8, 65.6 | 61.3, 63.6, 66.3 | No less; 72 |
+| Uploads, Mbit/s | 7.6, 8.3, 5.5 | 6.9, 6.6, 7.3 | |
+| CPU time of all relays, cores | 9.0 to 9.1 | 8.6 to 9.0 | |
+
+The medians meet the required figures, but one run of three misses each delay, and the ranges overlap. **The 4 to 10% of goodput that single exits gained did not show.** We had expected about 5%, and have not found why.
+The paths that a run draws move its goodput by as much. In an earlier batch, on a host that was short of CPU time, one prototype's run had 42 ms for all traced exchanges where the unchanged code had 56, but their packets were 2.6 and 4.3 ms late, so that shows nothing.
+
 ## Tried and not kept
 
 Each has change 1. The first four have four downloads and two runs, and the others five downloads that open, and three or four runs.
@@ -94,4 +113,4 @@ and 2.3 instead of 6.4 after the middle (four runs). The overdraft has since bec
   In generated networks 71 to 85% of the slowest 1% of exchanges fall into the first 15 s, so this sets their p99. Nothing tells a download's request from a chat's, and a smaller window cuts replies.
 - **The uplink.** With five downloads it is used to 92%, and the downlink to 86%. Chat's small cells and receipts take about half as much again as its payload, and headers take 6%.
 - **Chat's own answers.** They take a tenth of the downlink, and 20 ms of warning are too little for a distant server's turn to yield.
-- **Chat on a link with a download that starts** waits for the congestion window: 30 to 103 ms in single cases, and the whole of the step "to the middle" above 25 ms, we assume. We did not trace it.
+- **Single exchanges wait 30 to 103 ms between the exit and the middle.** They probably share a link with a download that has filled its congestion window. We did not confirm that.
