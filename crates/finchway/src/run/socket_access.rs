@@ -7,6 +7,7 @@ mod blocking_connect;
 mod bound_files;
 mod caller;
 mod filter;
+mod send;
 mod supervisor;
 mod system_call;
 

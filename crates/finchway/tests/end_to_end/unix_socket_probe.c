@@ -51,6 +51,27 @@ static long send_while_address_changes(int descriptor) {
     return errno = EACCES, -1;
 }
 
+static int swapped_descriptor, candidates[2];
+
+static void *swap_descriptor_and_family(void *unused) {
+    for (unsigned index = 0;; index++) {
+        dup2(candidates[index % 2], swapped_descriptor);
+        *(volatile sa_family_t *)&address.sun_family = index % 2 * AF_UNIX;
+    }
+}
+
+// The check can see a stream socket without a path, and the kernel the datagram socket with it.
+static long send_while_descriptor_changes(int descriptor) {
+    candidates[0] = socket(AF_UNIX, SOCK_STREAM, 0), candidates[1] = descriptor;
+    swapped_descriptor = dup(descriptor);
+    pthread_t thread;
+    pthread_create(&thread, 0, swap_descriptor_and_family, 0);
+    struct msghdr header = {&address, sizeof address, &(struct iovec){payload, 1}, 1};
+    for (int index = 0; index < 20000; index++)
+        if (sendmsg(swapped_descriptor, &header, 0) == 1) return 0;
+    return errno = EACCES, -1;
+}
+
 #ifdef __x86_64__
 static long call_32_bit(long number, long first, void *second, long third) {
     int result;
@@ -78,6 +99,7 @@ static long attempt_method(const char *method, int descriptor) {
     if (!strcmp(method, "io_uring")) return connect_through_ring(descriptor);
     if (!strcmp(method, "race")) return connect_while_address_changes(descriptor);
     if (!strcmp(method, "send_race")) return send_while_address_changes(descriptor);
+    if (!strcmp(method, "descriptor_race")) return send_while_descriptor_changes(descriptor);
 #ifdef __x86_64__
     static unsigned words[6], header_32_bit[8];
     header_32_bit[0] = (long)&address, header_32_bit[1] = sizeof address;
