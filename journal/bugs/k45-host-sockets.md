@@ -84,15 +84,6 @@ A stream or packet socket takes an address in no other call, so none of the host
 - A caller's signals do not interrupt the supervisor. So a blocked call looks for them every 20 ms, and then returns `ERESTARTSYS`, as the kernel does. It also keeps `SO_SNDTIMEO`.
 - By our reading of the kernel, a program could kill the supervisor and then install a listener of its own, which would get its calls. The filter now refuses that flag. We did not try it.
 
-**Sends remain**, so a hostile thread can still deliver a datagram to a datagram socket of the host outside `/run` (`datagram_whose_address_changes_after_its_check_reaches_no_host_socket`, expected to fail). These options were weighed, and none was built:
-
-| Option | Why not |
-|---|---|
-| Execute every send | Before Linux 5.19, a signal restarts a call that the supervisor has already executed, which would repeat a stream's bytes. And `SCM_CREDENTIALS` would name the supervisor, where Chromium and bubblewrap learn a child's process ID from it |
-| Execute only the sends of datagram sockets | Another thread replaces a checked stream socket by a datagram socket, with `dup2` |
-| Also supervise `close` and `dup2` | A signal would then make `close` fail before it has closed |
-| Refuse to create Unix datagram sockets | It closes the gap, but breaks the run's own and the allowed ones, which the manual promises |
-
 **Cost**, in microseconds, in three alternating runs on two cores of an overloaded host:
 
 | | Before | After |
@@ -103,3 +94,30 @@ A stream or packet socket takes an address in no other call, so none of the host
 `SO_PEERCRED` has the supervisor's process ID. A program's own Landlock rules do not apply to its `connect`. Before Linux 5.19, a restarted `connect` can give `EISCONN`; no such kernel was tested.
 
 **Tests.** The arm `race` of `no_system_call_reaches_a_host_socket_unless_it_is_allowed`, which fails without the fix. `blocked_connect_ends_as_without_a_guard` and `program_that_has_left_root_connects_with_its_own_rights` compare both mechanisms.
+
+## The race of a send
+
+A thread can also change the address of a send after its check. Only a datagram socket uses that address, but the thread can replace a checked stream socket by one, with `dup2`.
+We built both ways to execute sends in the supervisor (commit "Execute racy sends in the supervisor"), and ran each attack three times:
+
+| Variant | Changed address | Changed descriptor and address | `sendmsg` of one byte | A peer's `SCM_CREDENTIALS` |
+|---|---|---|---|---|
+| Check only | Reached 3 of 3 | Reached 3 of 3 | 15 µs | The sender |
+| Execute the sends of datagram sockets | Denied | **Reached 3 of 3** | 150 to 190 µs | The sender, on a stream |
+| Also execute every send of a process with threads | Denied | Denied | 145 to 170 µs | **The supervisor** |
+
+The times are mostly a thread for each call, and could be lowered. The second variant stops no attacker. The third does, if processes that share descriptors without being threads are handled too.
+We removed it because it can repeat the bytes of an honest program's stream. Before Linux 5.19, a signal restarts a call that the supervisor has already executed. Later kernels have the same race with a fast reply,
+which was fixed only for 6.18 and backported ("seccomp: Fix a race with WAIT_KILLABLE_RECV if the tracer replies too fast"; not reproduced here). Those are the kernels that need the supervisor, and a backport cannot be detected.
+
+| Not built | Why |
+|---|---|
+| Also supervise `close` and `dup2` | A signal would then make `close` fail before it has closed |
+| Keep datagram sockets at descriptor numbers that the filter knows | An unchecked `SCM_RIGHTS` gives them another |
+| Refuse to create Unix datagram sockets | It closes the gap, but breaks the run's own and the allowed ones, which the manual promises |
+
+**Partial fix.** Each datagram socket that the host lists at the start was already a mount point. The mount now shows a socket of the run that receives nothing, so the kernel itself finds no way to the host's.
+It is no shared file, since a program's `chmod` would hit that. The supervisor keeps it open: when it ended with `finchway run`, a process left behind took the host's sockets for stale.
+`datagram_whose_address_changes_after_its_check_reaches_no_host_socket` was the expected failure, and now tries both attacks.
+
+**Open:** a datagram socket outside `/run` that the host binds after the start, by a relative path, or in another network namespace (`datagram_whose_address_changes_after_its_check_reaches_no_new_host_socket`).

@@ -7,11 +7,13 @@ mod blocking_connect;
 mod bound_files;
 mod caller;
 mod filter;
-mod send;
 mod supervisor;
 mod system_call;
 
-use std::os::fd::OwnedFd;
+use std::os::{
+    fd::{AsRawFd, OwnedFd},
+    unix::net::UnixDatagram,
+};
 
 use anyhow::{Context, Result};
 use landlock::{
@@ -30,7 +32,12 @@ pub enum SocketGuard {
 
 impl SocketGuard {
     /// Each of `allowed_files` is a socket, or a directory of sockets. The process must have one thread.
-    pub fn prepare(allowed_files: Vec<OwnedFd>, allows_mounts: bool) -> Result<Self> {
+    /// A supervisor keeps `cover` open.
+    pub fn prepare(
+        allowed_files: Vec<OwnedFd>,
+        cover: &UnixDatagram,
+        allows_mounts: bool,
+    ) -> Result<Self> {
         // Landlock denies a move between directories unless a rule has `Refer`.
         let ruleset = Ruleset::default()
             .set_compatibility(CompatLevel::HardRequirement)
@@ -39,7 +46,7 @@ impl SocketGuard {
             Ok(ruleset) if !allows_mounts => add_rules(ruleset, allowed_files)
                 .map(Self::Landlock)
                 .context("cannot create the Landlock rules"),
-            _ => (SupervisorHandle::start(allowed_files).map(Self::Seccomp)).context(
+            _ => (SupervisorHandle::start(allowed_files, cover.as_raw_fd()).map(Self::Seccomp)).context(
                 "cannot list the Unix sockets to restrict; the kernel needs the module unix_diag",
             ),
         }

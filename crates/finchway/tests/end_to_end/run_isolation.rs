@@ -84,12 +84,40 @@ fn no_system_call_reaches_a_host_socket_unless_it_is_allowed() {
 /// The supervisor and the racing thread need not run together in any one attempt.
 #[test]
 #[should_panic(expected = "a datagram has reached the host")]
+fn datagram_whose_address_changes_after_its_check_reaches_no_new_host_socket() {
+    let testnet = start_network_with_probe();
+    let mut shell = Shell::start(&testnet, &["--allow-mounts"]);
+    shell.execute(":");
+    bind_host_socket(&testnet, "host");
+    let script = "for _ in {1..50}; do ./probe send_race host | grep reached && break; done; :";
+    let output = shell.execute(script);
+    assert!(
+        !output.contains("reached"),
+        "a datagram has reached the host"
+    );
+}
+
+#[test]
 fn datagram_whose_address_changes_after_its_check_reaches_no_host_socket() {
     let testnet = start_network_with_probe();
     bind_host_socket(&testnet, "host");
-    let script = "for _ in {1..50}; do ./probe send_race host | grep reached && break; done; :";
-    let output = create_script_command(&testnet, &["--allow-mounts"], script).read_text();
-    assert_eq!(output, "", "a datagram has reached the host");
+    let script = "for method in sendto send_race descriptor_race; do ./probe $method host; done";
+    for options in GUARD_OPTIONS {
+        let output = create_script_command(&testnet, options, script).read_text();
+        assert_eq!(output, "Permission denied\n".repeat(3), "{options:?}");
+    }
+}
+
+#[test]
+fn allowed_datagram_socket_that_was_bound_through_a_link_is_reachable() {
+    let testnet = start_network_with_probe();
+    symlink(".", testnet.directory.path().join("link")).unwrap();
+    bind_host_socket(&testnet, "link/host");
+    for options in GUARD_OPTIONS {
+        let options = [options, &["--allow-socket=host"]].concat();
+        let output = create_script_command(&testnet, &options, "./probe sendto host").read_text();
+        assert_eq!(output, "reached\n", "{options:?}");
+    }
 }
 
 #[test]

@@ -108,10 +108,6 @@ impl CallerStatus {
         Ok((self.list_numbers(label, radix).nth(index)).ok_or(Errno::ACCESS)?)
     }
 
-    pub fn has_other_threads(&self) -> io::Result<bool> {
-        Ok(self.get_number("Threads:", 0, 10)? > 1)
-    }
-
     /// Gives this thread the caller's effective user and groups, which a peer sees in `SO_PEERCRED`.
     /// It keeps its capabilities.
     pub fn assume_identity(&self) -> io::Result<()> {

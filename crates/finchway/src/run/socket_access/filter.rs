@@ -27,8 +27,8 @@ const SYNCHRONOUS_WAKE_UP_FLAG: u64 = 1;
 pub enum Verdict {
     /// The kernel executes the call, and reads its arguments again.
     Continue,
-    /// The call returns this value.
-    Executed(usize),
+    /// The call returns 0.
+    Executed,
 }
 
 pub struct CallListener(pub OwnedFd);
@@ -105,14 +105,14 @@ impl CallListener {
     }
 
     pub fn answer_request(&self, request: &seccomp_notif, verdict: io::Result<Verdict>) {
-        let (value, error, flags) = match verdict {
-            Ok(Verdict::Continue) => (0, 0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
-            Ok(Verdict::Executed(value)) => (value as i64, 0, 0),
-            Err(error) => (0, -error.raw_os_error().unwrap_or(libc::EACCES), 0),
+        let (error, flags) = match verdict {
+            Ok(Verdict::Continue) => (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
+            Ok(Verdict::Executed) => (0, 0),
+            Err(error) => (-error.raw_os_error().unwrap_or(libc::EACCES), 0),
         };
         let response = libc::seccomp_notif_resp {
             id: request.id,
-            val: value,
+            val: 0,
             error,
             flags,
         };

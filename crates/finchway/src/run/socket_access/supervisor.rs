@@ -29,15 +29,13 @@ use rustix::{
     fs::{AtFlags, CWD, Stat, StatxFlags, fstat, readlinkat, stat, statx},
     process::{PidfdFlags, PidfdGetfdFlags, fchdir, getpid, pidfd_getfd, pidfd_open, setsid},
 };
-use socket2::{Domain, SockRef, Type};
 
 use super::{
     blocking_connect::connect_socket,
     bound_files::list_bound_files,
-    caller::{Caller, CallerStatus, open_path},
+    caller::{Caller, open_path},
     filter::{CallListener, Verdict},
-    send::{CopiedMessage, store_length},
-    system_call::{Operation, SendCall, parse_socket_path, read_operation},
+    system_call::{Operation, parse_socket_path, read_operation},
 };
 use crate::{
     process::raise_descriptor_limit,
@@ -50,13 +48,13 @@ pub struct SupervisorHandle(UnixStream);
 impl SupervisorHandle {
     /// The process must have one thread.
     #[allow(unsafe_code)]
-    pub fn start(allowed_files: Vec<OwnedFd>) -> io::Result<Self> {
+    pub fn start(allowed_files: Vec<OwnedFd>, kept_number: RawFd) -> io::Result<Self> {
         list_bound_files()?;
         let (own_end, supervisor_end) = UnixStream::pair()?;
         let parent = pidfd_open(getpid(), PidfdFlags::empty())?;
         // SAFETY: No other thread can hold a lock.
         if let ForkResult::Child = unsafe { fork() }? {
-            let _ = run_supervisor(supervisor_end, parent, allowed_files);
+            let _ = run_supervisor(supervisor_end, parent, allowed_files, kept_number);
             // SAFETY: This skips the destructors of the descriptors that have been closed.
             unsafe { libc::_exit(0) }
         }
@@ -84,13 +82,14 @@ fn run_supervisor(
     mut channel: UnixStream,
     parent: OwnedFd,
     allowed_files: Vec<OwnedFd>,
+    kept_number: RawFd,
 ) -> io::Result<()> {
     SigSet::all().thread_block()?;
     setsid()?;
     // Each blocked `connect` holds three.
     raise_descriptor_limit();
     // A reader of the program's output would otherwise wait for this process too.
-    let mut kept_numbers = vec![channel.as_raw_fd(), parent.as_raw_fd()];
+    let mut kept_numbers = vec![channel.as_raw_fd(), parent.as_raw_fd(), kept_number];
     kept_numbers.extend(allowed_files.iter().map(AsRawFd::as_raw_fd));
     close_descriptors(|number, _| !kept_numbers.contains(&number))?;
     let mut fetch_descriptor = || {
@@ -122,11 +121,8 @@ fn run_supervisor(
                         answer(Err(Errno::ENOMEM.into()));
                     }
                 }
-                Ok(Operation::Send(call)) => {
-                    let send = move || answer(supervisor.send(&request, call));
-                    if thread::Builder::new().spawn_scoped(scope, send).is_err() {
-                        answer(Err(Errno::ENOMEM.into()));
-                    }
+                Ok(Operation::Send { addresses }) => {
+                    answer(supervisor.check_send(&request, &addresses))
                 }
                 Err(errno) => answer(Err(errno.into())),
             }
@@ -158,58 +154,36 @@ impl Supervisor {
             return Err(Errno::ESRCH.into());
         }
         status.assume_identity()?;
-        let _file = self.pin_path(&caller, &status, &mut address)?;
-        let is_interrupted =
-            || Ok(!self.listener.is_pending(request) || caller.has_pending_signal()?);
-        status.restrict_action(|| connect_socket(&socket, &address, is_interrupted))?;
-        Ok(Verdict::Executed(0))
-    }
-
-    /// Executes the call unless its socket ignores paths, and no other thread can replace that socket.
-    fn send(&self, request: &seccomp_notif, mut call: SendCall) -> io::Result<Verdict> {
-        let caller = Caller::open(&self.proc_directory, request.pid)?;
-        let status = caller.read_status()?;
-        let socket = caller.duplicate_descriptor(&status, call.descriptor)?;
-        let kind = (
-            SockRef::from(&socket).domain()?,
-            SockRef::from(&socket).r#type()?,
-        );
-        let is_datagram = kind == (Domain::UNIX, Type::DGRAM);
-        if !is_datagram && !status.has_other_threads()? {
-            return Ok(Verdict::Continue);
-        }
-        let message =
-            CopiedMessage::read(&call, |number| caller.duplicate_descriptor(&status, number))?;
-        if !self.listener.is_pending(request) {
-            return Err(Errno::ESRCH.into());
-        }
-        status.assume_identity()?;
-        let _file = self.pin_path(&caller, &status, &mut call.message.address)?;
-        let length =
-            status.restrict_action(|| message.send(&socket, &call.message.address, call.flags))?;
-        Ok(Verdict::Executed(store_length(&call, length)?))
-    }
-
-    /// Checks the file that `address` names, if any. `address` then leads to the returned descriptor.
-    fn pin_path(
-        &self,
-        caller: &Caller,
-        status: &CallerStatus,
-        address: &mut Vec<u8>,
-    ) -> io::Result<Option<OwnedFd>> {
-        let mut pinned_file = None;
-        if let Some(path) = parse_socket_path(address) {
+        let mut _file = None;
+        if let Some(path) = parse_socket_path(&address) {
             unshare(CloneFlags::CLONE_FS)?;
             let (directory, path) = caller.anchor_path(path)?;
             let file = status.restrict_action(|| open_path(directory, path))?;
-            self.check_file(caller, &file)?;
+            self.check_file(&caller, &file)?;
             // The path could lead to another file by now.
             fchdir(&self.proc_directory)?;
             address.truncate(size_of::<libc::sa_family_t>());
             address.extend(format_link(&file).bytes());
-            pinned_file = Some(file);
+            _file = Some(file);
         }
-        Ok(pinned_file)
+        let is_interrupted =
+            || Ok(!self.listener.is_pending(request) || caller.has_pending_signal()?);
+        status.restrict_action(|| connect_socket(&socket, &address, is_interrupted))?;
+        Ok(Verdict::Executed)
+    }
+
+    /// The kernel executes a send, which a signal could otherwise repeat. Only a datagram socket uses
+    /// its address. See `journal/bugs/k45-host-sockets.md`.
+    fn check_send(&self, request: &seccomp_notif, addresses: &[Vec<u8>]) -> io::Result<Verdict> {
+        for path in addresses
+            .iter()
+            .filter_map(|address| parse_socket_path(address))
+        {
+            let caller = Caller::open(&self.proc_directory, request.pid)?;
+            let (directory, path) = caller.anchor_path(path)?;
+            self.check_file(&caller, &open_path(directory, path)?)?;
+        }
+        Ok(Verdict::Continue)
     }
 
     fn check_file(&self, caller: &Caller, file: &OwnedFd) -> io::Result<()> {

@@ -89,31 +89,13 @@ pub const MULTIPLEXED_CALLS: [(Call, u32, usize); 4] = [
     (Call::SendMessages, 20, 4),
 ];
 
-/// The size of `struct msghdr` in both word sizes.
-const MESSAGE_HEADER_WORDS: usize = 7;
-/// The default of `net.core.optmem_max`.
-const MAX_CONTROL_BYTES: usize = 128 << 10;
+/// The size of `struct mmsghdr` in both word sizes.
+const MESSAGE_HEADER_WORDS: usize = 8;
 
 /// A blocked call, with copies of its `sockaddr` arguments.
 pub enum Operation {
     Connect { descriptor: RawFd, address: Vec<u8> },
-    Send(SendCall),
-}
-
-pub struct SendCall {
-    pub memory: CallerMemory,
-    pub descriptor: RawFd,
-    pub flags: i32,
-    /// Only the first message of `sendmmsg` is sent.
-    pub message: MessageHeader,
-    /// Where `sendmmsg` stores the first message's length.
-    pub length_pointer: Option<usize>,
-}
-
-pub struct MessageHeader {
-    pub address: Vec<u8>,
-    pub buffers: Vec<RemoteIoVec>,
-    pub control: Vec<u8>,
+    Send { addresses: Vec<Vec<u8>> },
 }
 
 /// Returns `None` for other families, and for an abstract name, which is local to its namespace.
@@ -137,47 +119,28 @@ pub fn read_operation(request: &libc::seccomp_notif) -> Result<Operation, Errno>
     memory.read_operation(*call, &arguments)
 }
 
-#[derive(Clone, Copy)]
-pub struct CallerMemory {
-    pub thread_id: Pid,
-    pub word_bytes: usize,
+struct CallerMemory {
+    thread_id: Pid,
+    word_bytes: usize,
 }
 
 impl CallerMemory {
     fn read_operation(&self, call: Call, arguments: &[usize]) -> Result<Operation, Errno> {
-        let create_send = |message, flags_index: usize, length_pointer| {
-            Operation::Send(SendCall {
-                memory: *self,
-                descriptor: arguments[0] as RawFd,
-                flags: arguments[flags_index] as i32,
-                message,
-                length_pointer,
-            })
+        let read_headers = |word_count| {
+            let words = self.read_words(arguments[1], word_count)?;
+            let headers = words.chunks(MESSAGE_HEADER_WORDS);
+            self.read_send(headers.map(|words| (words[0], words[1])))
         };
         match call {
             Call::Connect => Ok(Operation::Connect {
                 descriptor: arguments[0] as RawFd,
                 address: self.read_address(arguments[1], arguments[2])?,
             }),
-            Call::SendTo => {
-                let message = MessageHeader {
-                    address: self.read_address(arguments[4], arguments[5])?,
-                    buffers: vec![RemoteIoVec {
-                        base: arguments[1],
-                        len: arguments[2],
-                    }],
-                    control: Vec::new(),
-                };
-                Ok(create_send(message, 3, None))
-            }
-            Call::SendMessage => Ok(create_send(self.read_header(arguments[1])?, 2, None)),
+            Call::SendTo => self.read_send([(arguments[4], arguments[5])].into_iter()),
+            Call::SendMessage => read_headers(2),
             Call::SendMessages => {
-                let pointer = arguments[1] + MESSAGE_HEADER_WORDS * self.word_bytes;
-                Ok(create_send(
-                    self.read_header(arguments[1])?,
-                    3,
-                    Some(pointer),
-                ))
+                let message_count = (arguments[2] as u32).min(libc::UIO_MAXIOV as u32);
+                read_headers(message_count as usize * MESSAGE_HEADER_WORDS)
             }
             Call::Multiplexed => {
                 let mut calls = MULTIPLEXED_CALLS.into_iter();
@@ -188,20 +151,12 @@ impl CallerMemory {
         }
     }
 
-    fn read_header(&self, pointer: usize) -> Result<MessageHeader, Errno> {
-        let words = self.read_words(pointer, MESSAGE_HEADER_WORDS)?;
-        if words[3] > libc::UIO_MAXIOV as usize || words[5] > MAX_CONTROL_BYTES {
-            return Err(Errno::EMSGSIZE);
-        }
-        let vectors = self.read_words(words[2], 2 * words[3])?;
-        let buffers = vectors.chunks(2).map(|words| RemoteIoVec {
-            base: words[0],
-            len: words[1],
-        });
-        Ok(MessageHeader {
-            address: self.read_address(words[0], if words[0] == 0 { 0 } else { words[1] })?,
-            buffers: buffers.collect(),
-            control: self.read_bytes(words[4], words[5])?,
+    /// `names` has the pointer and the length of each message's address.
+    fn read_send(&self, names: impl Iterator<Item = (usize, usize)>) -> Result<Operation, Errno> {
+        let addresses = (names.filter(|(pointer, _)| *pointer != 0))
+            .map(|(pointer, length)| self.read_address(pointer, length));
+        Ok(Operation::Send {
+            addresses: addresses.collect::<Result<_, _>>()?,
         })
     }
 
@@ -216,7 +171,7 @@ impl CallerMemory {
         Ok(words.map(|word| self.decode_word(word)).collect())
     }
 
-    pub fn decode_word(&self, bytes: &[u8]) -> usize {
+    fn decode_word(&self, bytes: &[u8]) -> usize {
         let bytes = bytes[..self.word_bytes].iter().rev();
         bytes.fold(0, |word, &byte| word << 8 | usize::from(byte))
     }
