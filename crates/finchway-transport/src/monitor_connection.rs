@@ -18,6 +18,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    time::timeout,
 };
 
 use crate::tcp_socket::{create_raw_socket, start_connect, wait_for_handshake};
@@ -41,6 +42,8 @@ pub const KEEPALIVE_IDLE_TIME: Duration = Duration::from_mins(2);
 const PROBE_INTERVAL: Duration = Duration::from_secs(20);
 /// The lowest `TCP_KEEPIDLE`. A connection that has been idle for longer sends a probe at once.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The time after a link's closure that covers several retransmissions of a killed peer's FIN.
+pub const MONITOR_GRACE_PERIOD: Duration = Duration::from_secs(5);
 
 /// Opens a monitor connection. Returns `None` if it may end at a TCP proxy, whose FIN says nothing about
 /// the peer's process.
@@ -85,8 +88,17 @@ pub async fn wait_for_peer_exit(
 ) -> io::Result<()> {
     tokio::select! {
         biased;
-        result = wait_for_fin(&mut socket, PROBE_INTERVAL) => result,
-        _ = link_closure => wait_for_fin(&mut socket, MIN_PROBE_INTERVAL).await,
+        result = wait_for_fin(&mut socket, PROBE_INTERVAL) => return result,
+        _ = link_closure => {}
+    }
+    match timeout(
+        MONITOR_GRACE_PERIOD,
+        wait_for_fin(&mut socket, MIN_PROBE_INTERVAL),
+    )
+    .await
+    {
+        Ok(result) => result,
+        Err(_) => wait_for_fin(&mut socket, PROBE_INTERVAL).await,
     }
 }
 

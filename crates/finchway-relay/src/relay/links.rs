@@ -15,7 +15,7 @@ use finchway_protocol::{
 use finchway_transport::{
     Link,
     connection_refusal::ConnectionRefusal,
-    monitor_connection::{start_monitoring, wait_for_peer_exit},
+    monitor_connection::{MONITOR_GRACE_PERIOD, start_monitoring, wait_for_peer_exit},
     tcp_socket::connect_node,
     tls::{Connector, SECOND_HANDSHAKE_DELAY, Service, TlsStream},
 };
@@ -42,8 +42,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const ALTERNATIVE_CONNECT_TIMEOUT: Duration = Duration::from_millis(1300);
 /// A killed process's listener may close after its links.
 const PORT_CHECK_DELAY: Duration = Duration::from_millis(200);
-/// How long a monitor connection outlives its link. Covers several retransmissions of its FIN.
-const MONITOR_GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// How long a monitor connection can outlive its link. A client waits as long for an endpoint.
+const MAX_MONITOR_LINGER: Duration = Duration::from_mins(15);
 /// The bounds of the delay before a failed monitor connection is replaced.
 const MIN_MONITOR_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_MONITOR_RETRY_DELAY: Duration = Duration::from_mins(1);
@@ -301,7 +301,18 @@ impl RelayState {
         }
     }
 
-    /// Keeps a monitor connection to `next_hop` while `link` is open, and records the node's stop.
+    /// Returns once `next_hop` has a new link, or descriptors are scarce.
+    async fn wait_until_monitor_is_obsolete(&self, next_hop: NextHop) {
+        let is_linked =
+            |entry: Arc<Entry>| matches!(entry.link.get(), Some(Ok(link)) if !link.is_closed());
+        while !self.links.get_entry(next_hop).is_some_and(is_linked)
+            && !self.server.admission.are_descriptors_scarce()
+        {
+            sleep(MONITOR_GRACE_PERIOD).await;
+        }
+    }
+
+    /// Keeps a monitor connection to `next_hop` while streams of `link` may wait, and records the node's stop.
     async fn monitor_far_end(
         &self,
         next_hop: NextHop,
@@ -312,7 +323,16 @@ impl RelayState {
         let wait_for_expiry = async {
             if link.wait_closed().await != TeardownReason::Finished {
                 sleep(MONITOR_GRACE_PERIOD).await;
+            } else if let NextHop::Relay(_) = next_hop {
+                // An idle link between relays has outlasted every detached stream.
+                return;
             }
+            // The far end may be killed while it is paused or cut off, or while its client is offline.
+            let _ = timeout(
+                MAX_MONITOR_LINGER,
+                self.wait_until_monitor_is_obsolete(next_hop),
+            )
+            .await;
         };
         let detect_stops = async {
             let mut retry_delay = MIN_MONITOR_RETRY_DELAY;

@@ -10,6 +10,7 @@ use std::{
 };
 
 use finchway_testnet::up::ManifestEntry;
+use finchway_transport::monitor_connection::MONITOR_GRACE_PERIOD;
 use rustix::{
     process::{Pid, Signal},
     thread::{CapabilitySet, capabilities},
@@ -340,6 +341,52 @@ fn assert_survives_refusals_at_exit(is_role_removed: bool) {
         assert_is_reset(&stream);
         let error = testnet.fetch_client_status().latest_error.unwrap();
         assert_contains(&error.message, "exit has stopped");
+    });
+}
+
+/// Pauses `far_end`, and kills it well after its links have timed out.
+fn kill_during_own_pause(testnet: &Testnet, far_end: &ManifestEntry) {
+    wait_for_monitor_connection(far_end);
+    send_signal(far_end.pid, Signal::STOP);
+    wait_for_teardown(testnet);
+    thread::sleep(MONITOR_GRACE_PERIOD + Duration::from_secs(3));
+    kill_node(far_end);
+}
+
+#[test]
+fn client_learns_that_its_paused_exit_was_killed() {
+    let testnet = Testnet::start_minimal();
+    let stream = testnet.open_stream(start_echo_server());
+    kill_during_own_pause(&testnet, testnet.get_node("exit0"));
+    assert_is_reset(&stream);
+    let error = testnet.fetch_client_status().latest_error.unwrap();
+    assert_contains(&error.message, "exit has stopped");
+}
+
+#[test]
+fn client_learns_that_its_paused_endpoint_was_killed() {
+    let testnet = Testnet::start_with_endpoint(start_echo_server());
+    let stream = testnet.open_stream("service.finch:1");
+    kill_during_own_pause(&testnet, &testnet.manifest.endpoints[0]);
+    assert_is_reset(&stream);
+}
+
+#[test]
+fn client_learns_that_its_endpoint_was_killed_while_it_was_cut_off() {
+    run_in_namespaces(|| {
+        let testnet = Testnet::start_with_endpoint(start_echo_server());
+        let endpoint = &testnet.manifest.endpoints[0];
+        let port = endpoint.address.unwrap().port();
+        let stream = testnet.open_stream("service.finch:1");
+        run_script(&format!(
+            "nft 'table ip fault {{ chain input {{ type filter hook input priority 0; \
+             tcp dport {port} drop; tcp sport {port} drop; }}; }}'"
+        ));
+        wait_for_teardown(&testnet);
+        thread::sleep(MONITOR_GRACE_PERIOD + Duration::from_secs(3));
+        kill_node(endpoint);
+        run_script("nft delete table ip fault");
+        assert_is_reset(&stream);
     });
 }
 
