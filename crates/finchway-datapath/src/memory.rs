@@ -92,6 +92,9 @@ pub trait Reservation: Send + Sync {
     /// Called on a stream's permit when the stream resets a connection that its destination still has.
     fn record_reset(&mut self) {}
 
+    /// Called on a stream's permit when the client resets the stream, or confirms its reset.
+    fn record_client_reset(&mut self) {}
+
     /// Called on a stream's permit with the stream's circuit, or with `None` once it has none.
     fn record_attachment(&mut self, _circuit: Option<crate::Address>) {}
 

@@ -8,8 +8,8 @@ use snow::HandshakeState;
 
 use super::{
     HandshakeError, HandshakeReply, HandshakeRequest, HopKeys, Initiator, MAX_HANDSHAKE_SIZE,
-    NOISE_NK_TYPE, OnionKey, OnionPublicKey, answer_offer, create_header, create_initiator,
-    create_responder, derive_hop_keys, encode_prologue, select_onion_key, write_payload,
+    NOISE_NK_TYPE, OnionKey, OnionPublicKey, create_header, create_initiator, create_responder,
+    derive_hop_keys, encode_prologue, read_message, select_onion_key, write_message, write_payload,
 };
 use crate::{
     extension::{ExtensionList, ExtensionScope, ExtensionSet},
@@ -146,17 +146,22 @@ impl ServiceResponder {
 /// Answers the inner handshake that has arrived on a listening circuit of `entry`.
 ///
 /// Fails unless the client meant this `name` and this entry, so a gateway cannot pass a client to
-/// another gateway's circuit, and a service cannot pass it to another name.
+/// another gateway's circuit, and a service cannot pass it to another name. The third result has
+/// the extensions that the client has offered, also those that `extensions` lacks.
 pub fn answer_inner_handshake(
     name: &[u8; 32],
     entry: &GatewayEntry,
     instance_key: &OnionKey,
     extensions: ExtensionSet,
     request: &HandshakeRequest,
-) -> Result<(HopKeys, HandshakeReply), HandshakeError> {
+) -> Result<(HopKeys, HandshakeReply, ExtensionSet), HandshakeError> {
     let message = (request.strip_prefix(&[NOISE_NK_TYPE])).ok_or(HandshakeError::UnknownType)?;
-    let state = create_responder(&encode_inner_prologue(name, entry), instance_key)?;
-    answer_offer(state, message, extensions, ExtensionScope::Join)
+    let mut state = create_responder(&encode_inner_prologue(name, entry), instance_key)?;
+    let (offer, scope) = (read_message(&mut state, message)?, ExtensionScope::Join);
+    let [accepted, offered] =
+        [extensions, ExtensionSet::all()].map(|set| set.negotiate_with(&offer, scope));
+    let reply = write_message(&mut state, Vec::new(), &accepted.to_list(scope))?;
+    Ok((derive_hop_keys(&mut state, accepted), reply, offered))
 }
 
 fn encode_inner_prologue(name: &[u8; 32], entry: &GatewayEntry) -> Vec<u8> {
@@ -241,7 +246,7 @@ mod tests {
     fn a_join_and_a_directory_request_agree_on_keys_and_have_equal_lengths() {
         let (key, extensions) = (OnionKey::generate(), ExtensionSet::all());
         let join = start_join(&key);
-        let (service, inner_reply) =
+        let (service, inner_reply, _) =
             answer_inner_handshake(&NAME, &ENTRY, &key, extensions, &join.inner).unwrap();
         let join_reply = join.responder.answer_join(&inner_reply).unwrap();
         let client = join.initiator.finish(&join_reply).unwrap();
@@ -304,7 +309,7 @@ mod tests {
     fn a_gateway_cannot_answer_for_the_service() {
         let key = OnionKey::generate();
         let (join, own_join) = (start_join(&key), start_join(&key));
-        let (_, inner_reply) =
+        let (_, inner_reply, _) =
             answer_inner_handshake(&NAME, &ENTRY, &key, ExtensionSet::all(), &own_join.inner)
                 .unwrap();
         let reply = join.responder.answer_join(&inner_reply).unwrap();

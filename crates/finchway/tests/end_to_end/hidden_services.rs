@@ -3,6 +3,7 @@
 mod anonymity;
 mod limits;
 mod lost_disks;
+mod older_visitors;
 mod routes;
 
 use std::{

@@ -31,6 +31,7 @@ pub struct JoinedCircuit {
     pub circuit: Arc<Circuit>,
     pub entry: GatewayEntry,
     pub transcript_hash: [u8; 32],
+    pub has_busy_extension: bool,
     pub _permit: Arc<()>,
 }
 
@@ -52,6 +53,7 @@ impl JoinedCircuit {
             _ = serve => {}
             () = self.wait_for_refusal() => {}
             () = self.state.stopped.cancelled() => {}
+            () = self.wait_for_stop_and_drain(), if !self.has_busy_extension => {}
         }
         // A request that is dropped would be refused for good. These wait for their client's resume.
         self.circuit.close();
@@ -75,6 +77,19 @@ impl JoinedCircuit {
         }
     }
 
+    /// Returns once the service stops and no stream uses the circuit. A client without the `Busy`
+    /// extension looks for a successor only when it has no circuit, and loses each request until then.
+    async fn wait_for_stop_and_drain(&self) {
+        // Such a client is joined during the stop only for a resume.
+        if self.state.stop.is_cancelled() {
+            sleep(ADMISSION_TIMEOUT).await;
+        }
+        self.state.stop.cancelled().await;
+        (self.state.streams)
+            .wait_until_drained(self.circuit.get_id())
+            .await;
+    }
+
     /// Returns the key that the client has proved, if any, or `None` if its first message is invalid.
     async fn receive_client(&self) -> Option<Option<OnionPublicKey>> {
         let event = timeout(AUTHORIZATION_TIMEOUT, self.circuit.receive_event()).await;
@@ -89,7 +104,10 @@ impl JoinedCircuit {
     async fn answer_streams(&self, client: Option<OnionPublicKey>) {
         let share = CircuitShare::new(self.circuit.get_id());
         while let Ok(CircuitEvent::StreamRequested(stream)) = self.circuit.receive_event().await {
-            if self.state.open_stream(&self.node, stream, client, &share) {
+            if self
+                .state
+                .open_stream(&self.node, stream, client, &share, self.has_busy_extension)
+            {
                 self.request_admission();
             }
         }
@@ -108,8 +126,11 @@ impl JoinedCircuit {
                 return sleep(AUTHORIZATION_TIMEOUT).await;
             }
             if self.state.stop.is_cancelled() {
-                let list = Vec::new().try_into().expect("an empty list is valid");
-                self.circuit.send_message(ControlMessage::Gateways(list));
+                // Any other client would only forget the gateways through which its streams can resume.
+                if self.has_busy_extension {
+                    let list = Vec::new().try_into().expect("an empty list is valid");
+                    self.circuit.send_message(ControlMessage::Gateways(list));
+                }
                 return std::future::pending().await;
             }
             if !entries.contains(&self.entry) {

@@ -155,7 +155,7 @@ impl Listeners {
             let extensions = extensions
                 .filter(|item| is_busy || *item != Extension::Busy)
                 .collect();
-            let Ok((keys, reply)) = answer_inner_handshake(
+            let Ok((keys, reply, offer)) = answer_inner_handshake(
                 name.as_bytes(),
                 &self.entry,
                 instance_key,
@@ -165,10 +165,8 @@ impl Listeners {
                 continue;
             };
             // A client without the extension reports success at the join, and its request would be lost.
-            if is_busy
-                && !keys.extensions.contains(Extension::Busy)
-                && !self.state.streams.has_detached_stream()
-            {
+            let has_busy_extension = offer.contains(Extension::Busy);
+            if is_busy && !has_busy_extension && !self.state.streams.has_detached_stream() {
                 continue;
             }
             let transcript_hash = keys.transcript_hash;
@@ -182,6 +180,7 @@ impl Listeners {
                 circuit,
                 entry: self.entry,
                 transcript_hash,
+                has_busy_extension,
                 _permit: permit,
             };
             self.node.tasks.spawn_task(joined.serve_client());

@@ -18,7 +18,7 @@ const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A teardown overtakes queued cells, so the circuits outlast their last stream by as long as
 /// six relays may queue a message (promise P3).
-const LINGER_DURATION: Duration = Duration::from_millis(300);
+pub(super) const LINGER_DURATION: Duration = Duration::from_millis(300);
 
 const SUCCESSOR_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -32,14 +32,18 @@ impl HiddenNode {
         }
     }
 
+    /// Returns this node's running instance of `service`, which has been told to stop.
+    pub(super) fn find_successor(&self, service: &ServiceState) -> Option<Arc<ServiceState>> {
+        let services = self.services.lock();
+        let mut running = services.iter().filter(|other| !other.stop.is_cancelled());
+        (running.find(|other| other.key.get_name() == service.key.get_name())).cloned()
+    }
+
     /// Returns once another instance of this node uploads its descriptor, which makes a withdrawal needless.
     async fn wait_for_successor(&self, service: &ServiceState) {
-        let is_successor = |other: &Arc<ServiceState>| {
-            other.key.get_name() == service.key.get_name()
-                && !other.stop.is_cancelled()
-                && !other.gateways.borrow().entries.is_empty()
-        };
-        while !self.services.lock().iter().any(is_successor) {
+        let has_entries =
+            |successor: Arc<ServiceState>| !successor.gateways.borrow().entries.is_empty();
+        while !self.find_successor(service).is_some_and(has_entries) {
             sleep(SUCCESSOR_POLL_INTERVAL).await;
         }
     }
@@ -62,7 +66,6 @@ impl HiddenNode {
         // Until now, streams could resume over its listening circuits.
         drop(keeper);
         if service.has_had_client.load(Ordering::Relaxed) {
-            // A client of 0.4 sends its requests here for as long as it has a circuit.
             let withdrawal = async {
                 tokio::select! {
                     _ = timeout(WITHDRAWAL_TIMEOUT, publisher.publish_withdrawal()) => {}

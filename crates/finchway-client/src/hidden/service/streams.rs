@@ -1,6 +1,12 @@
 //! Admits a service's streams, connects them to their local addresses, and knows the client and circuit of each.
 
-use std::{collections::HashSet, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::{HashSet, VecDeque},
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use finchway_protocol::{
     handshake::OnionPublicKey, message::TargetKind, reason::ResetReason, stream::RESUME_WINDOW,
@@ -13,7 +19,7 @@ use parking_lot::Mutex;
 use slab::Slab;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{CircuitGroup, ServiceState};
+use super::{CircuitGroup, ServiceState, stop::LINGER_DURATION};
 use crate::{
     descriptors::{DescriptorPermit, acquire_descriptor, get_service_share},
     hidden::HiddenNode,
@@ -31,7 +37,11 @@ const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Whoever has a stream's token can resume it, so a stream must end with its client's authorization.
 #[derive(Clone, Default)]
-pub struct StreamRegistry(Arc<Mutex<Slab<OwnedStream>>>);
+pub struct StreamRegistry {
+    entries: Arc<Mutex<Slab<OwnedStream>>>,
+    /// The circuits on which a stream's last message may be queued, and until when.
+    lingering_circuits: Arc<Mutex<VecDeque<(Address, Instant)>>>,
+}
 
 struct OwnedStream {
     /// The key that the stream's client has proved, if any.
@@ -41,12 +51,15 @@ struct OwnedStream {
     /// The present or latest one.
     circuit: Address,
     detached_since: Option<Instant>,
+    is_opened_during_stop: bool,
 }
 
 struct Registration {
     registry: StreamRegistry,
     index: usize,
+    /// `None` until the stream is admitted.
     descriptor: Option<DescriptorPermit>,
+    is_reset_by_client: bool,
 }
 
 /// A circuit's name. Each stream that the circuit has opened holds a clone, also after a move.
@@ -54,12 +67,12 @@ pub(super) type CircuitShare = Arc<Address>;
 
 impl StreamRegistry {
     pub fn count_streams(&self) -> usize {
-        self.0.lock().len()
+        self.entries.lock().len()
     }
 
     /// Returns whether a stream waits for its resume, which any new circuit may bring.
     pub fn has_detached_stream(&self) -> bool {
-        (self.0.lock().iter()).any(|(_, stream)| stream.detached_since.is_some())
+        (self.entries.lock().iter()).any(|(_, stream)| stream.detached_since.is_some())
     }
 
     /// Includes the circuits that streams have just lost, since their resumes will need as many.
@@ -69,7 +82,7 @@ impl StreamRegistry {
 
     /// Resets the streams whose client `is_affected`, and returns their number.
     pub fn abort_streams(&self, is_affected: impl Fn(Option<&OnionPublicKey>) -> bool) -> usize {
-        let streams = self.0.lock();
+        let streams = self.entries.lock();
         let affected = (streams.iter()).filter(|(_, stream)| is_affected(stream.client.as_ref()));
         affected
             .map(|(_, stream)| stream.aborter.abort_stream(ResetReason::ConnectionReset))
@@ -78,10 +91,24 @@ impl StreamRegistry {
 
     /// Resets each stream after its data, and returns once all have ended.
     pub async fn shut_down_streams(&self) {
-        (self.0.lock().iter()).for_each(|(_, stream)| stream.aborter.shut_down_stream());
+        (self.entries.lock().iter()).for_each(|(_, stream)| stream.aborter.shut_down_stream());
         while self.count_streams() > 0 {
             sleep(SHUTDOWN_POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns once a teardown of `circuit` would affect no stream.
+    pub async fn wait_until_drained(&self, circuit: Address) {
+        while (self.entries.lock().iter()).any(|(_, stream)| stream.circuit == circuit)
+            || self.is_lingering(circuit)
+        {
+            sleep(SHUTDOWN_POLL_INTERVAL).await;
+        }
+    }
+
+    fn is_lingering(&self, circuit: Address) -> bool {
+        let (circuits, now) = (self.lingering_circuits.lock(), Instant::now());
+        (circuits.iter()).any(|&(other, end_time)| other == circuit && now < end_time)
     }
 
     fn register_stream(
@@ -90,23 +117,25 @@ impl StreamRegistry {
         client: Option<OnionPublicKey>,
         share: &CircuitShare,
     ) -> Registration {
-        let index = self.0.lock().insert(OwnedStream {
+        let index = self.entries.lock().insert(OwnedStream {
             client,
             aborter: stream.create_aborter(),
             share: share.clone(),
             circuit: **share,
             detached_since: None,
+            is_opened_during_stop: false,
         });
         let registry = self.clone();
         Registration {
             registry,
             index,
             descriptor: None,
+            is_reset_by_client: false,
         }
     }
 
     fn list_circuits_without(&self, stream_index: Option<usize>) -> HashSet<Address> {
-        let (streams, now) = (self.0.lock(), Instant::now());
+        let (streams, now) = (self.entries.lock(), Instant::now());
         let users = streams.iter().filter(|(index, stream)| {
             Some(*index) != stream_index
                 && (stream.detached_since).is_none_or(|time| now - time < SLOT_RESERVATION_TIMEOUT)
@@ -117,7 +146,7 @@ impl StreamRegistry {
     /// Gives up the stream that has been detached for longest, if that is for as long as a full far end
     /// keeps any, and its circuit holds more than `min_share` streams. Returns whether there was one.
     fn close_expendable_stream(&self, min_share: usize) -> bool {
-        let (mut streams, now) = (self.0.lock(), Instant::now());
+        let (mut streams, now) = (self.entries.lock(), Instant::now());
         let candidates = streams.iter_mut().filter(|(_, stream)| {
             (stream.detached_since).is_some_and(|time| now - time >= RESUME_WINDOW)
                 && Arc::strong_count(&stream.share) > min_share
@@ -134,15 +163,28 @@ impl StreamRegistry {
 
 impl Reservation for Registration {
     fn record_attachment(&mut self, circuit: Option<Address>) {
-        let stream = &mut self.registry.0.lock()[self.index];
+        let stream = &mut self.registry.entries.lock()[self.index];
         stream.circuit = circuit.unwrap_or(stream.circuit);
         stream.detached_since = circuit.is_none().then(Instant::now);
+    }
+
+    fn record_client_reset(&mut self) {
+        self.is_reset_by_client = true;
     }
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.registry.0.lock().remove(self.index);
+        let mut entries = self.registry.entries.lock();
+        let circuit = entries.remove(self.index).circuit;
+        if self.descriptor.is_some() && !self.is_reset_by_client {
+            let (mut circuits, now) = (self.registry.lingering_circuits.lock(), Instant::now());
+            while circuits
+                .pop_front_if(|(_, end_time)| *end_time <= now)
+                .is_some()
+            {}
+            circuits.push_back((circuit, now + LINGER_DURATION));
+        }
     }
 }
 
@@ -154,10 +196,15 @@ impl ServiceState {
         stream: PendingStream,
         client: Option<OnionPublicKey>,
         circuit: &CircuitShare,
+        has_busy_extension: bool,
     ) -> bool {
         // Registered before the checks, so that a concurrent revocation or stop cannot miss the stream.
         let mut registration = self.streams.register_stream(&stream, client, circuit);
-        let result = self.find_address(&stream, client).and_then(|address| {
+        let successor = (self.stop.is_cancelled() && !has_busy_extension)
+            .then(|| self.delegate_request(node, &registration))
+            .flatten();
+        let owner = successor.as_deref().unwrap_or(self);
+        let result = owner.find_address(&stream, client).and_then(|address| {
             self.check_stream_limit(node, circuit)?;
             self.check_circuit_limit(&registration, circuit)?;
             let descriptor = acquire_descriptor().map_err(|_| ResetReason::Overloaded)?;
@@ -171,6 +218,24 @@ impl ServiceState {
             Err(reason) => stream.reject(reason),
         }
         result.is_ok()
+    }
+
+    /// Returns the successor by whose ports and keys this stopping instance serves a request. Its client
+    /// has reported success, and reaches no other instance while earlier streams keep its circuit open.
+    fn delegate_request(
+        &self,
+        node: &HiddenNode,
+        registration: &Registration,
+    ) -> Option<Arc<Self>> {
+        let successor = node.find_successor(self)?;
+        let mut entries = self.streams.entries.lock();
+        let stream = &mut entries[registration.index];
+        stream.is_opened_during_stop = true;
+        stream.aborter.shut_down_stream();
+        let circuit = stream.circuit;
+        (entries.iter())
+            .any(|(_, other)| other.circuit == circuit && !other.is_opened_during_stop)
+            .then_some(successor)
     }
 
     fn find_address(

@@ -89,7 +89,10 @@ impl Sessions {
             StreamCommand::StopReceiving { is_orderly } => {
                 self.stop_receiving(key, is_orderly, forwarder, context)
             }
-            StreamCommand::ShutDown => self.streams[key].start_shutdown(context.now),
+            StreamCommand::ShutDown => {
+                self.streams[key].start_shutdown(context.now);
+                self.request_shutdown_receipt(key, forwarder, context);
+            }
             StreamCommand::CloseIfExpendable => self.close_if_expendable(key, forwarder, context),
             StreamCommand::Close(reason) => self.reject_stream(key, reason, forwarder, context),
         }

@@ -482,6 +482,11 @@ impl Sessions {
         if let Some(attachment) = &mut self.streams[key].attachment {
             attachment.is_reset_by_peer = true;
         }
+        if let Side::Far(far_end) = &mut self.streams[key].side
+            && let Some(permit) = &mut far_end.permit
+        {
+            permit.record_client_reset();
+        }
         let is_abort = reason == ResetReason::ConnectionReset;
         // A reset that follows this end's own is only its echo.
         if let Some(attachment) = self.detach_stream(key, forwarder, context)
