@@ -2,7 +2,7 @@
 
 **Found by** a model's review of the known issue "Missing proof of a kill", and shown on real processes.
 
-**Symptom.** An exit or endpoint was paused or cut off for over 8 s, and then killed. Its streams were reset after 55 s or 15 minutes. So were an endpoint's, if the client had been offline for over 3 minutes.
+**Symptom.** An exit or endpoint was paused or cut off for over 8 s, and then killed. Its streams were reset after 55 s or 15 minutes. By reading, so were an endpoint's if its link had closed as idle while the client was offline.
 
 **Cause.** We had taken these for kills without proof. But the far end's kernel still sent its FIN on the [monitor connection](n-unprivileged-relay.md). The relay had closed that 5 s after a failed link, and at once after an idle one.
 
@@ -11,7 +11,7 @@ The evidence is the same as before, and no format changes. A FIN can be late by 
 Dating the stop by the link's closure was rejected on paper: it would look older than handshakes through other relays, and this relay's closed port would then not count.
 
 **Tests.** `client_learns_that_its_paused_exit_was_killed`, `client_learns_that_its_paused_endpoint_was_killed` and `client_learns_that_its_endpoint_was_killed_while_it_was_cut_off`.
-IDLE_RESULT
+They fail without the fix. The idle link has no test: with a client paused for 7.5 minutes, the link stayed open, and both versions reset the stream at once.
 
 **Cost.** One descriptor at each end, and two packets per 20 s, for 15 minutes after an exit's last link to an endpoint.
 
@@ -26,5 +26,5 @@ In each case, a far end that still has the stream gives the client the same obse
 | A TCP proxy is in between | One whose proxy restarts |
 | A NAT router changes the source port | One behind a proxy that copies the segment size, as load balancers can (not tested). The size alone would accept that proxy's restart as a kill |
 | A second address is silent, and only one middle had a link | One in an ordinary outage, if that middle lies. The other middles report only silence, so a single relay could end streams |
-| An endpoint is killed over 18 minutes after its client went offline | One whose address another host has taken. This is the limit that we chose for the descriptor |
+| An endpoint is killed over 15 minutes after its last link has closed | One whose address another host has taken. This is the limit that we chose for the descriptor |
 | A hidden service | One whose host is offline. Only its guards see a connection close, and [they cannot tell that from a proxy's restart, or pass it on without a mark](k41-killed-service-and-revoked-key.md#a-kill-open) |
