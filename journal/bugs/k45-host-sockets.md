@@ -121,3 +121,13 @@ It is no shared file, since a program's `chmod` would hit that. The supervisor k
 `datagram_whose_address_changes_after_its_check_reaches_no_host_socket` was the expected failure, and now tries both attacks.
 
 **Open:** a datagram socket outside `/run` that the host binds after the start, by a relative path, or in another network namespace (`datagram_whose_address_changes_after_its_check_reaches_no_new_host_socket`).
+
+## A blocked `connect` failed with error 512
+
+**Found by** an independent model's test of the executed `connect`. With two blocked threads and a `SIGCHLD`, the first thread got `ERESTARTSYS` itself. Other threads ignored a signal to the process, and a stop.
+
+**Cause.** We guessed from `/proc/PID/status` which thread the kernel had chosen for a signal. That choice is not in the masks, and the kernel restarts a call only in the chosen thread.
+
+**Fix.** The thread's state shows it. Its wait for the supervisor starts as interruptible (`S`), and turns killable (`D`) only once something has interrupted it. That includes a stop. Run on Linux 7.3 only.
+
+**Test.** The cases `worker_signal` and `worker_child` of `blocked_connect_ends_as_without_a_guard`.

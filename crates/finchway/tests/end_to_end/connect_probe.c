@@ -1,12 +1,14 @@
 // Usage: connect_probe CASE. Prints the result of a `connect`. It binds a socket in the working directory.
 #define _GNU_SOURCE
 #include <errno.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/socket.h>
 #include <sys/time.h>
 #include <sys/un.h>
+#include <unistd.h>
 
 static const struct sockaddr_un address = {AF_UNIX, "listener"};
 static int listener;
@@ -29,6 +31,24 @@ static int disconnect_repeatedly(void) {
     return 0;
 }
 
+static void *connect_to_listener(void *unused) {
+    puts(connect(socket(AF_UNIX, SOCK_STREAM, 0), (void *)&address, sizeof address) ? strerror(errno) : "connected");
+    return 0;
+}
+
+static void *connect_with_signals(void *unused) {
+    pthread_sigmask(SIG_SETMASK, &(sigset_t){0}, 0);
+    return connect_to_listener(0);
+}
+
+// The kernel assigns SIGCHLD to the thread that has forked.
+static void *connect_after_fork(void *unused) {
+    if (fork()) return connect_to_listener(0);
+    usleep(200000);
+    if (!fork()) usleep(500000), listen(listener, 10);
+    _exit(0);
+}
+
 int main(int argument_count, char **arguments) {
     const char *name = arguments[1];
     if (!strcmp(name, "frequent_signals")) return puts(disconnect_repeatedly() ? strerror(errno) : "connected") < 0;
@@ -41,6 +61,22 @@ int main(int argument_count, char **arguments) {
         struct ucred peer = {0};
         getsockopt(accept(listener, 0, 0), SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer});
         return printf("%d:%d\n", peer.uid, peer.gid) < 0;
+    }
+    pthread_t thread;
+    if (!strcmp(name, "worker_signal")) {
+        sigset_t signals;
+        sigfillset(&signals);
+        pthread_sigmask(SIG_SETMASK, &signals, 0);
+        start_timer(ignore_signal, 0, 100000);
+        if (!fork()) close(1), close(2), sleep(10), listen(listener, 10), _exit(0);
+        pthread_create(&thread, 0, connect_with_signals, 0);
+        return pthread_join(thread, 0);
+    }
+    if (!strcmp(name, "worker_child")) {
+        sigaction(SIGCHLD, &(struct sigaction){.sa_handler = ignore_signal, .sa_flags = SA_RESTART}, 0);
+        pthread_create(&thread, 0, connect_after_fork, 0);
+        connect_to_listener(0);
+        return pthread_join(thread, 0);
     }
     int descriptor = socket(AF_UNIX, SOCK_STREAM, 0);
     if (!strcmp(name, "signal")) start_timer(ignore_signal, 0, 100000);

@@ -128,6 +128,8 @@ fn blocked_connect_ends_as_without_a_guard() {
             ("signal", "Interrupted system call\n"),
             ("timeout", "Resource temporarily unavailable\n"),
             ("restart", "connected\n"),
+            ("worker_signal", "Interrupted system call\n"),
+            ("worker_child", "connected\nconnected\n"),
         ] {
             let script = format!("cd /run; ~/connect_probe {cause}");
             let output = create_script_command(&testnet, options, &script).read_text();

@@ -82,15 +82,11 @@ impl Caller {
         Ok((open_path(&self.directory, link)?, remainder))
     }
 
-    /// Returns whether a signal waits that the kernel has assigned to this thread. It prefers the
-    /// first thread for a signal to the process.
+    /// Returns whether the kernel has assigned a signal or a stop to this thread, whose wait for the
+    /// supervisor then turns from interruptible to killable. The signal masks do not show that.
     pub fn has_pending_signal(&self) -> io::Result<bool> {
         let status = self.read_status()?;
-        let mut signals = status.get_number("SigPnd:", 0, 16)?;
-        if status.get_number("Tgid:", 0, 10)? == u64::from(self.thread_id) {
-            signals |= status.get_number("ShdPnd:", 0, 16)?;
-        }
-        Ok(signals & !status.get_number("SigBlk:", 0, 16)? != 0)
+        Ok(status.0.lines().any(|line| line.starts_with("State:\tD")))
     }
 }
 
