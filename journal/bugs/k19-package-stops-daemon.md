@@ -21,3 +21,6 @@ A port in use passes if the daemon's own user listens on it. The old daemon's st
 **Limits.** The check runs outside the unit's sandbox, and a port can be taken between it and the restart. It briefly starts a client's pluggable transports a second time.
 
 **Test.** `restart_check_rejects_data_files_and_ports_that_would_fail_the_start`. It was not repeated under a real systemd.
+
+An independent model's test found four files that passed and did not start: two with overlapping addresses, and a `control_socket` that was too long or named another file.
+The check replaces exactly those settings, so the real start never saw them. It now tests them itself (`restart_check_rejects_overlapping_addresses_and_an_invalid_control_socket`), and the package hides the dry start's log.

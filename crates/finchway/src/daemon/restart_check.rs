@@ -1,8 +1,15 @@
 //! The package's check that a client or authority would start again. It runs beside the old daemon.
 
-use std::{fs, io::ErrorKind, net::SocketAddr, path::Path, sync::Arc};
+use std::{
+    fs,
+    io::ErrorKind,
+    net::SocketAddr,
+    os::unix::{self, fs::FileTypeExt},
+    path::Path,
+    sync::Arc,
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use finchway_config::NodeKind;
 use finchway_directory::Authority;
 use finchway_storage::DataDirectory;
@@ -22,20 +29,20 @@ const LISTEN_STATE: &str = "0A";
 /// Call it as the daemon's user. A relay or endpoint is upgraded instead, which has its own check.
 pub fn check_restart(kind: NodeKind, config_path: &Path) -> Result<()> {
     match kind {
-        NodeKind::Client => run_dry_start::<Client>(config_path, |settings| {
+        NodeKind::Client => run_dry_start::<Client>(config_path, |settings, addresses| {
             for address in &mut settings.socks_listen {
-                check_address("socks_listen", *address)?;
+                addresses.add_address("socks_listen", *address)?;
                 address.set_port(0);
             }
             // The old daemon still serves that path.
             if let Some(path) = settings.control_socket.take() {
-                access(path.with_file_name("."), Access::WRITE_OK)
+                check_socket_path(&path)
                     .with_context(|| format!("cannot create control_socket {path:?}"))?;
             }
             Ok(())
         }),
-        NodeKind::Directory => run_dry_start::<Authority>(config_path, |settings| {
-            check_address("listen", settings.listen)?;
+        NodeKind::Directory => run_dry_start::<Authority>(config_path, |settings, addresses| {
+            addresses.add_address("listen", settings.listen)?;
             settings.listen.set_port(0);
             Ok(())
         }),
@@ -47,19 +54,49 @@ pub fn check_restart(kind: NodeKind, config_path: &Path) -> Result<()> {
 /// client looks up relays' names. `replace_listeners` checks and replaces those of the old daemon.
 fn run_dry_start<D: Daemon>(
     config_path: &Path,
-    replace_listeners: impl FnOnce(&mut Settings<D>) -> Result<()>,
+    replace_listeners: impl FnOnce(&mut Settings<D>, &mut ListenAddresses) -> Result<()>,
 ) -> Result<()> {
     let (config, mut settings) = Config::<D::Config>::load(config_path)?;
     let path = &config.common.data_directory;
     DataDirectory::check_access(path)?;
     create_runtime(1)?.block_on(async {
+        let mut addresses = ListenAddresses::default();
         if let Some(address) = config.common.metrics_listen {
-            check_address("metrics_listen", address.0)?;
+            addresses.add_address("metrics_listen", address.0)?;
         }
-        replace_listeners(&mut settings)?;
+        replace_listeners(&mut settings, &mut addresses)?;
         let data_directory = Arc::new(DataDirectory::open_read_only(path));
         (D::start(settings, data_directory, &mut Registry::default()).await).map(drop)
     })
+}
+
+fn check_socket_path(path: &Path) -> Result<()> {
+    unix::net::SocketAddr::from_pathname(std::path::absolute(path)?)?;
+    let is_other_file = fs::symlink_metadata(path).is_ok_and(|file| !file.file_type().is_socket());
+    ensure!(!is_other_file, "the path exists and is not a socket");
+    Ok(access(path.with_file_name("."), Access::WRITE_OK)?)
+}
+
+/// Those that have passed, each with its key. The old daemon's listeners keep them from being bound together.
+#[derive(Default)]
+struct ListenAddresses(Vec<(&'static str, SocketAddr)>);
+
+impl ListenAddresses {
+    fn add_address(&mut self, key: &'static str, address: SocketAddr) -> Result<()> {
+        let includes_host = |first: SocketAddr, second: SocketAddr| {
+            let (first, second) = (first.ip().to_canonical(), second.ip().to_canonical());
+            first == second || (first.is_unspecified() && (first.is_ipv6() || second.is_ipv4()))
+        };
+        for &(other_key, other) in &self.0 {
+            let is_same_port = address.port() != 0 && address.port() == other.port();
+            ensure!(
+                !(is_same_port && (includes_host(address, other) || includes_host(other, address))),
+                "cannot listen on both {address} ({key}) and {other} ({other_key})"
+            );
+        }
+        self.0.push((key, address));
+        check_address(key, address)
+    }
 }
 
 /// Fails unless `address` is free once this user's listeners have closed. The daemon's unit has a

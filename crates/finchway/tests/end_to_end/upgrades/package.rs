@@ -83,6 +83,41 @@ fn package_replaces_only_the_daemons_that_the_new_program_accepts() {
 }
 
 #[test]
+fn restart_check_rejects_overlapping_addresses_and_an_invalid_control_socket() {
+    let testnet = Testnet::start_minimal();
+    let client = &testnet.manifest.clients[0];
+    let table: toml::Table = fs::read_to_string(&client.config).unwrap().parse().unwrap();
+    let port = client.socks_address.unwrap().port();
+    for (change, expected_error) in [
+        (
+            format!("socks_listen = '127.0.0.1:{port}'\nmetrics_listen = '127.0.0.1:{port}'"),
+            "on both",
+        ),
+        (
+            format!("socks_listen = ['127.0.0.1:{port}', '0.0.0.0:{port}']"),
+            "on both",
+        ),
+        (
+            format!("control_socket = {:?}", client.config),
+            "not a socket",
+        ),
+        (
+            format!("control_socket = '{}'", "x".repeat(110)),
+            "cannot create control_socket",
+        ),
+    ] {
+        let mut table = table.clone();
+        table.extend(change.parse::<toml::Table>().unwrap());
+        fs::write(&client.config, table.to_string()).unwrap();
+        let mut command = create_command(FINCHWAY);
+        command
+            .args(["check-config", "--restart", "client"])
+            .arg(&client.config);
+        assert_contains(&command.read_error(1), expected_error);
+    }
+}
+
+#[test]
 fn restart_check_rejects_data_files_and_ports_that_would_fail_the_start() {
     let testnet = Testnet::start_minimal();
     let (client, authority) = (
