@@ -58,3 +58,16 @@ If the circuit is torn down instead, the stream waits for its resume as before.
 **Cost.** With 15 ms per link, the resets of a stop come about 0.07 s later. It takes up to 25 s if a visitor does not answer. A message that is written after the receipt can still cross the reset, as over TCP.
 
 **Test.** `small_messages_of_a_stalled_visitor_outlast_a_stop`, which fails without the fix.
+
+## A stream waits behind others
+
+An independent model's test closed 60 messages of 3 kB on an uplink of 256 kbit/s. At a stop, 59 were reset after 5.5 s, while their circuit moved at the full rate.
+
+**Cause.** Progress was judged for each stream, and none received 2 KiB in 5 s. A receipt overtakes the client's queued data.
+
+**Fix.** A stream whose input has not ended also has progress if its circuit has received data, and all of the worker's stopping streams together 2 KiB. A threshold for each circuit would fail in the same way with many sessions on one line.
+Any input on the circuit also restarts the 0.5 s of an idle stream. All messages now arrive: 60 and 100 on 256 kbit/s, 200 on 512 and 30 on 128 (one run each).
+
+**Cost.** An idle stream is reset only with the last upload on its circuit. Several typing users can together hold a stop for its 25 s.
+
+**Test.** `silent_stream_outlasts_a_stop_while_its_circuit_carries_uploads`, which fails without the fix.

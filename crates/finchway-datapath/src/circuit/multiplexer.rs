@@ -104,6 +104,8 @@ pub(crate) struct Multiplexer {
     pub recent_completions: RecentCompletions,
     /// The number of the one probe that a far end sends for the shutdown of all its streams.
     pub shutdown_probe: Option<u64>,
+    /// The bytes that this circuit's streams have received during their shutdown.
+    pub shutdown_input_bytes: u64,
     pub monitor: Monitor,
     pub input_filter: InputFilter,
     pub send_queue: SendQueue,
@@ -154,6 +156,7 @@ impl Multiplexer {
             departed_streams: BTreeMap::new(),
             recent_completions: RecentCompletions::default(),
             shutdown_probe: None,
+            shutdown_input_bytes: 0,
             monitor: Monitor::new(is_client, now),
             input_filter: InputFilter::default(),
             send_queue: SendQueue::new(now),

@@ -43,6 +43,8 @@ pub(super) struct Sessions {
     streams: Table<StreamKind, Box<StreamState>>,
     /// The client shuts down. This also covers streams that arrive from another worker later.
     is_resetting_streams: bool,
+    /// The bytes that all streams have received during their shutdown.
+    shutdown_input_bytes: u64,
     /// Work for streams that are on their way to this worker.
     waiting_actions: HashMap<StreamToken, Vec<StreamAction>>,
     /// Streams that received messages from the link being read.
@@ -62,6 +64,7 @@ impl Sessions {
         Self {
             streams: Table::new(),
             is_resetting_streams: false,
+            shutdown_input_bytes: 0,
             waiting_actions: HashMap::default(),
             updated_streams: Vec::new(),
             draining_streams: BTreeSet::new(),

@@ -18,6 +18,7 @@ use finchway_protocol::{
 
 pub(crate) use self::closing::EndingAction;
 pub use self::saved::SavedStream;
+pub(crate) use self::shutdown::SharedInput;
 use self::{memory::BufferUsage, shutdown::Shutdown};
 use crate::{
     history::{Event, History, StreamChange, StreamOffsets, derive_stream_name},

@@ -271,6 +271,32 @@ fn small_messages_of_a_stalled_visitor_outlast_a_stop() {
     }
 }
 
+/// On a slow line, a stream's data can wait for longer than a stop's timeout behind that of others.
+#[test]
+fn silent_stream_outlasts_a_stop_while_its_circuit_carries_uploads() {
+    let (testnet, (server, connections)) = (start_network(), start_accepting_server());
+    let (session, destination) = serve_publicly(&testnet.manifest.clients[1], "site", server);
+    let message = &PAYLOAD[..16 << 10];
+    let [(mut upload, _upload_server), (mut stream, mut server)] = [(); 2].map(|()| {
+        let mut stream = testnet.open_stream(&destination);
+        stream.write_all(message).unwrap();
+        let mut server = connections.recv_timeout(TIMEOUT).unwrap();
+        server.read_exact(&mut vec![0; message.len()]).unwrap();
+        (stream, server)
+    });
+
+    drop(session);
+    for _ in 0..28 {
+        upload.write_all(&PAYLOAD[..1024]).unwrap();
+        thread::sleep(Duration::from_millis(250));
+    }
+    let _ = stream.write_all(b"end");
+    assert!(
+        server.read_exact(&mut [0; 3]).is_ok(),
+        "the stream has been reset"
+    );
+}
+
 #[test]
 fn accepted_message_outlasts_an_outage_of_the_service() {
     let (testnet, (server, connections)) = (start_network(), start_accepting_server());

@@ -18,7 +18,7 @@ use crate::{
     stream::{
         client_end::StreamEvent,
         ending::EndingEvent,
-        state::{EndingAction, Side, StreamState},
+        state::{EndingAction, SharedInput, Side, StreamState},
     },
     table::StreamKey,
 };
@@ -250,6 +250,13 @@ impl Sessions {
                 byte_count = stream
                     .receiver
                     .handle_message(&mut attachment.input_offset, &message)?;
+                let channel = attachment.channel;
+                if stream.is_shutting_down()
+                    && let Some(multiplexer) = forwarder.get_multiplexer(channel)
+                {
+                    multiplexer.shutdown_input_bytes += byte_count as u64;
+                    self.shutdown_input_bytes += byte_count as u64;
+                }
             }
             StreamMessage::Acknowledge {
                 offset,
@@ -450,7 +457,13 @@ impl Sessions {
         }
         let awaits_receipt = self.request_shutdown_receipt(key, forwarder, context);
         let stream = &mut *self.streams[key];
-        if let Some(reason) = stream.update_shutdown(awaits_receipt, now) {
+        let attachment = (stream.attachment.as_ref()).filter(|_| stream.is_shutting_down());
+        let multiplexer = attachment.and_then(|to| forwarder.get_multiplexer(to.channel));
+        let input = SharedInput {
+            circuit_bytes: multiplexer.map_or(0, |multiplexer| multiplexer.shutdown_input_bytes),
+            worker_bytes: self.shutdown_input_bytes,
+        };
+        if let Some(reason) = stream.update_shutdown(awaits_receipt, input, now) {
             return self.discard_stream(key, reason, forwarder, context);
         }
         // Only a receipt is missing, which is not worth the wait for another circuit.

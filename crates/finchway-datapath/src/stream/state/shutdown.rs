@@ -28,12 +28,21 @@ struct Offsets {
     acknowledged: u64,
 }
 
+/// What the streams of one circuit, and of all, have received during their shutdown. A stream's own
+/// data may wait behind that.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SharedInput {
+    pub circuit_bytes: u64,
+    pub worker_bytes: u64,
+}
+
 pub(super) struct Shutdown {
     deadline: Instant,
     start_offsets: Offsets,
     /// Those when `deadline` was set.
     deadline_offsets: Offsets,
-    /// The latest time at which input may have been on its way, and the received offset then.
+    deadline_input: SharedInput,
+    /// The latest time at which input may have been on its way, and the circuit's input then.
     last_input: (Instant, u64),
     start_time: Instant,
     /// A client that was paused reads its sockets only after its receipt. So input may follow that by
@@ -52,11 +61,16 @@ impl StreamState {
                 deadline: now + FLUSH_TIMEOUT,
                 start_offsets: offsets,
                 deadline_offsets: offsets,
-                last_input: (now, offsets.received),
+                deadline_input: SharedInput::default(),
+                last_input: (now, 0),
                 start_time: now,
                 receipt_margin_end: now,
             }));
         }
+    }
+
+    pub fn is_shutting_down(&self) -> bool {
+        self.shutdown.is_some()
     }
 
     /// Returns whether this far end is shutting down, and its client may hold data for it.
@@ -69,7 +83,12 @@ impl StreamState {
 
     /// After [`Self::start_shutdown`], ends the stream once its socket holds no data, so that the reset
     /// follows what has been read. Returns the reason if the stream is to be discarded instead.
-    pub fn update_shutdown(&mut self, awaits_receipt: bool, now: Instant) -> Option<ResetReason> {
+    pub fn update_shutdown(
+        &mut self,
+        awaits_receipt: bool,
+        input: SharedInput,
+        now: Instant,
+    ) -> Option<ResetReason> {
         self.shutdown.as_ref()?;
         let connection = self.connection.as_ref()?;
         let is_far_end = matches!(self.side, Side::Far(_));
@@ -85,7 +104,11 @@ impl StreamState {
 
         let shutdown = self.shutdown.as_mut()?;
         let (start, previous) = (shutdown.start_offsets, shutdown.deadline_offsets);
+        let expects_input = !self.receiver.is_ended();
         let has_progress = offsets.received >= previous.received + PROGRESS_BYTES
+            || (expects_input
+                && input.circuit_bytes != shutdown.deadline_input.circuit_bytes
+                && input.worker_bytes >= shutdown.deadline_input.worker_bytes + PROGRESS_BYTES)
             || (has_backlog
                 && offsets.acknowledged >= previous.acknowledged + PROGRESS_BYTES
                 && offsets.acknowledged < start.acknowledged + MAX_HIDDEN_REPLY_BYTES);
@@ -95,16 +118,22 @@ impl StreamState {
             || (is_far_end && has_progress)
         {
             (shutdown.deadline, shutdown.deadline_offsets) = (now + FLUSH_TIMEOUT, offsets);
+            shutdown.deadline_input = input;
         }
-        if waits_for_circuit || !is_output_flushed || offsets.received > shutdown.last_input.1 {
-            shutdown.last_input = (now, offsets.received);
+        if waits_for_circuit
+            || !is_output_flushed
+            || (expects_input && input.circuit_bytes != shutdown.last_input.1)
+        {
+            shutdown.last_input = (now, input.circuit_bytes);
         }
         if awaits_receipt {
             shutdown.receipt_margin_end = now + INPUT_IDLE_TIMEOUT.min(now - shutdown.start_time);
         }
         let is_expired = now >= shutdown.deadline;
-        let may_be_upload = !self.receiver.is_ended()
-            && (offsets.received > start.received || offsets.received >= MIN_UPLOAD_BYTES);
+        let may_be_upload = expects_input
+            && (offsets.received > start.received
+                || offsets.received >= MIN_UPLOAD_BYTES
+                || input.circuit_bytes >= PROGRESS_BYTES);
         let is_input_idle = !may_be_upload
             && now - shutdown.last_input.0 >= INPUT_IDLE_TIMEOUT
             && now > shutdown.receipt_margin_end;
