@@ -20,6 +20,6 @@ The failed version returned as soon as the middle's FIFO had drained, since an i
 
 **Tests.** `transfer_returns_after_one_overdue_handshake_and_not_after_two` and `further_stall_of_a_slow_route_causes_no_return`. The pool's model had reported at most one overdue handshake per build.
 
-**Cost.** After congestion that delays two handshakes of a build, a transfer stays off its route for about two minutes. In five cases of `transient-faults` on two seeds, goodput recovered within 6.5 s in nine runs, and not in one of `delay1000`. We did not run the old build beside them.
+**Cost.** After congestion that delays two handshakes of a build, a transfer stays off its route for about two minutes. The cases `delay500`, `delay1000` and `tenth` of `transient-faults` had identical figures with and without the fix, on three seeds each.
 
 **What remains.** The first gap is 0.5 s, where the test measured 0.3 to 0.4 s with 0.3.0. A few downloads still return to a former circuit that drained within 4 s, and pause for up to 1 s there.
