@@ -48,10 +48,42 @@ Stream windows were no alternative to the first: 160 streams with 1 kB each alre
 | Small cells alone in `separate` | 5.4 and 7.5 s. With bulk first flights: 0.9 and 5.8. With later stalls as well, and an earlier signal: 0.8 and 1.2 |
 | Overload counts only bulk circuits, or starts at 13 kB/s | First flights of 14 kB fill the line without ever counting. The signal came 3 s late |
 | A target of 300 ms; or ignore a single late receipt | Short transfers to a service gained 0 to 25%, and one run of four moved 197 streams in vain. Not kept |
+| New streams join the fullest congested circuit | The exit has room for 170 streams, and first refuses the circuit with the most: 2 or 3 opens failed in two runs of three. With the smallest: none in 18 |
+| A first flight of 64 KiB for crowds too | `slow-guards` had 0.77 to 1.23 s, with four runs of nine above 1 s. 18 KiB gave 0.73 to 0.84 s in three runs, but delayed one answer beside 200 idle streams, which a test forbids. Now 32 KiB |
 | Timestamps in receipts, to separate the two directions' queues | Not built. They would give an exit the client's clock skew |
+
+## Result
+
+New figures are from unseen seeds on Linux 6.1, 6.12 and the newest kernel, old ones from one to three seeds on 6.12. Those marked * precede the crowd's first flight of 32 KiB.
+
+| Scenario | Before, s | After, s | Moves |
+|---|---|---|---|
+| `shared-jobs:crowded` | 15, 22 | 0.58 to 0.94 in eight runs, and **1.43** in one. * 0.46 to 0.77 in nine | 2,900 to 3,500; now 20 |
+| `shared-jobs:slow-guards` | 25, 25 | 0.59 to **1.07** | 1,200; now 21, once 206 |
+| `shared-jobs:separate` | 10, 13 | * 0.92 to 0.96, three runs | 100; now 0 |
+| `shared-transfers:downloads:slow-downlink` | 1.2 to 1.4 (the prototype's baseline) | 0.45 to 0.52 | Now 0 |
+| `shared-transfers:many-uploads` | 0.8 to 1.3 (the same) | * 0.72 to 0.93; with a first flight of 18 KiB once **1.02** | Now 68 |
+| `shared-transfers:mass-client-line` | 0.91 | 0.29 to 0.34 | Now 0 |
+| `shared-cold-start`: slowest fetch | 0.72 to 0.95 | * 0.37 to 0.68 | Unchanged |
+| `shared-jobs:faults`: a kill, an upgrade and a pause | 1.4, 1.4; streams resumed after up to 1.6 s | * 0.88, 0.45 | 1,400; now 20 to 34 |
+
+Each part by itself, on one seed of an earlier build with switches:
+
+| Switched off | `crowded`, s | `separate`, s |
+|---|--:|--:|
+| Nothing | 0.62 | 0.65 |
+| The bulk window | 8.3, with two refused opens; on another seed and build 5.1 | 0.65 |
+| The rules for crowds | 5.7, and 3,166 moves | 0.65 |
+| Small cells and later stalls | 0.62 | 5.4 |
+
+**Costs.** Four loops of transfers over 300 ms (`shared-transfers:long-path`) moved 26.2, 30.8 and 29.6 Mbit/s, against 27.5, 30.9 and 31.5. Twenty uploads lost 7% in their first 10 s, and 500 downloads moved 18 to 35 Mbit/s in their first 2 s, against 33.
+A page of `many-hosts` took 4.3 s instead of 4.0, and `page-load` and `no-credentials` did not change (one seed each). CPU time was not measured. A circuit with one stream does the same work as before.
 
 ## What stands in the way
 
+- **Single runs still exceed a second.** The 1.43 s was not traced. In `slow-guards`, the first answers wait in both directions at a guard that has just started to send.
+- **Chat that nearly fills a relay still moves in vain.** In one of four runs of `gradual-chat:slowed`, a queue just beyond the probe timeout's margin of 50 ms stalled most of two dozen sessions within 0.3 s. Their standbys had the same middle, and the
+  median exchange then took 0.95 s. A margin of 100 ms would slow every failover by up to 50 ms, and was not tried.
 - **A receipt measures both directions.** Beside a full downlink, the uploads of one circuit got 0.5 Mbit/s of 2.3. They reach the rest only once they have moved to the second circuit.
 - **Other relays' turns look like a queue.** In `service-short-transfers`, whose six relays are saturated, short transfers fell from 4.1, 2.8 and 3.0 Mbit/s to 3.2, 1.4 and 1.9. The other client's transfers took most of that, and the slowest request
   fell from 0.59-0.72 to 0.38-0.57 s. Part of the loss may be the weight that each avoided move would have gained.

@@ -35,7 +35,10 @@ pub mod tls_config;
 
 use finchway_protocol::prefetch;
 
-pub use circuit::{monitor::CircuitHealth, multiplexer::MAX_STREAMS_PER_CIRCUIT};
+pub use circuit::{
+    monitor::CircuitHealth,
+    multiplexer::{MAX_SEPARATED_STREAM_COUNT, MAX_STREAMS_PER_CIRCUIT},
+};
 pub use command::{CircuitCommand, Command, CommandBatch, LinkCommand, NewStream, StreamCommand};
 pub use effect::{CircuitUpdate, Effect};
 pub use egress::{PACKET_HEADER_BYTES, Uplink};

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use finchway_protocol::reason::ResetReason;
+use finchway_transport::MAX_SEPARATED_STREAM_COUNT;
 
 use super::{
     event::StreamId,
@@ -16,10 +17,6 @@ use crate::{destination::Destination, error::StreamError, route::FarEnd};
 
 /// A stream that is blocked twice within this time gets a new circuit. Any other may have a queue too.
 const REPEATED_BLOCKING_INTERVAL: Duration = Duration::from_secs(2);
-
-/// More slow or blocked streams of one path are their own bottleneck. Each further circuit would add a
-/// queue, and take its rate from the others. See `journal/bounded-queues.md`.
-const MAX_SEPARATED_STREAM_COUNT: usize = 16;
 
 /// In bytes per second. A circuit with one stream queues about 100 kB, so a slower one takes over 3 s.
 const MIN_CIRCUIT_RATE: usize = 32 * 1024;

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_protocol::cell::CellSize;
+use finchway_protocol::{cell::CellSize, credit::CIRCUIT_WINDOW};
 
 /// The target delay is this or the circuit's round trip, whichever is longer.
 const MIN_TARGET_DELAY: Duration = Duration::from_millis(150);
@@ -21,8 +21,10 @@ const MIN_DUPLEX_WINDOW_BYTES: u64 = 3 * MIN_WINDOW_BYTES;
 
 /// Half a second at 1 Mbit/s.
 const INITIAL_WINDOW_BYTES: u64 = 64 * 1024;
-/// A low-rate burst in cells.
-const CONGESTED_WINDOW_BYTES: u64 = 18 * 1024;
+/// A crowd's later streams wait behind the first flight. Less would delay a single answer on an idle path.
+pub(crate) const CROWD_WINDOW_BYTES: u64 = CIRCUIT_WINDOW as u64;
+/// A low-rate burst in cells, for streams that have left a shared circuit.
+pub(crate) const MOVE_WINDOW_BYTES: u64 = 18 * 1024;
 
 /// The growth in one round trip, before and after the first late receipt. A relay serves a circuit that
 /// is below its share at once, so a missing queue does not show how much more the circuit would get.
@@ -84,10 +86,10 @@ impl BulkWindow {
         }
     }
 
-    /// Starts with a small window unless one has been measured, because a queue is likely.
-    pub fn expect_congestion(&mut self) {
+    /// Starts with at most `window_bytes` unless a window has been measured, because a queue is likely.
+    pub fn expect_congestion(&mut self, window_bytes: u64) {
         if self.confirmed_bytes == 0 {
-            self.window_bytes = CONGESTED_WINDOW_BYTES;
+            self.window_bytes = self.window_bytes.min(window_bytes);
         }
     }
 

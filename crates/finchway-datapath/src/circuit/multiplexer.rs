@@ -23,7 +23,7 @@ use foldhash::HashMap;
 use crate::{
     circuit::{
         answer_surge::AnswerSurge,
-        bulk_window::BulkWindow,
+        bulk_window::{BulkWindow, CROWD_WINDOW_BYTES},
         input_filter::{InputFilter, UNREQUESTED_PROBE_BURST},
         monitor::Monitor,
         send_queue::SendQueue,
@@ -36,6 +36,11 @@ use crate::{
 /// A client attaches at most this many streams to one circuit. The far end tolerates twice as many,
 /// because it learns late of streams that have moved away, and then closes the circuit.
 pub const MAX_STREAMS_PER_CIRCUIT: usize = 256;
+
+/// More slow or blocked streams of one path are their own bottleneck. Each further circuit would add a
+/// queue, and take its rate from the others. So they stay, and their circuit's first flight is small.
+/// See `journal/bounded-queues.md`.
+pub const MAX_SEPARATED_STREAM_COUNT: usize = 16;
 
 /// A teardown overtakes queued cells, so a circuit without a handle waits this long after its last.
 const LINGER_DURATION: Duration = Duration::from_secs(3);
@@ -228,8 +233,12 @@ impl Multiplexer {
 
     /// Counts the bulk cell of `size` that is being written, and ends it with a probe if the window needs one.
     pub fn record_bulk_cell(&mut self, size: CellSize, now: Instant) {
-        if self.streams.len() > 1 {
-            self.record_sharing(now);
+        match self.streams.len() {
+            0 | 1 => {}
+            2..=MAX_SEPARATED_STREAM_COUNT => _ = self.record_sharing(now),
+            _ => self
+                .record_sharing(now)
+                .expect_congestion(CROWD_WINDOW_BYTES),
         }
         self.bulk_window.take_if(|window| window.has_expired(now));
         let prober = &mut self.monitor.prober;

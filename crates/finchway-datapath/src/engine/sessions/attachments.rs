@@ -2,6 +2,7 @@
 
 use super::Sessions;
 use crate::{
+    circuit::bulk_window::MOVE_WINDOW_BYTES,
     command::{Arrival, WorkerCommand},
     effect::Effect,
     engine::{
@@ -98,7 +99,9 @@ impl Sessions {
         }
         // The stream may have left a congested circuit, and then others follow it.
         if std::mem::take(&mut self.streams[key].traffic.was_sharing) {
-            multiplexer.record_sharing(now).expect_congestion();
+            multiplexer
+                .record_sharing(now)
+                .expect_congestion(MOVE_WINDOW_BYTES);
         }
         let stream = &mut self.streams[key];
         let is_resume_request = matches!(stream.side, Side::Client(_)) && stream.epoch > 0;
