@@ -268,3 +268,5 @@ A shorter mean had gained nothing (above). Now, while the downlink holds a queue
 
 **P3 is still missed in the first 0.3 s.** The peak builds up before any rate can reach a middle. And each exchange of over 200 ms was a false stall: its receipt was due after 160 ms, the stream moved, and the answer on the old circuit was discarded.
 Those that did not move took at most 190 ms, against an idle median of 107.
+
+With the later changes to admission, the whole crowd added 38 and 86 ms with four workers, and 36 ms with two, on new seeds.

@@ -120,6 +120,30 @@ Those runs had no logs. These are the causes that we traced in the earlier ones:
 | Transfers stall falsely on full lines of 2 Mbit/s, before the fault too | 6001 | Open |
 | The exit refused new users before the fault too | 5024 | The generator should not draw such a network. Not changed |
 
+## After sessions return from every route
+
+Release builds in virtual time on Linux 6.12. We had five cores, so no row has the 300 seeds that the target asks for.
+
+| Build | Seeds | Not recovered within 10 s |
+|---|---|--:|
+| Before, at `b72fde2c` | 38 from 81001 | 10 |
+| Only the change to [home routes](home-routes.md#sessions-that-stayed-on-a-shorter-route) | 30 from 82001 | 0 |
+| Intermediate builds of [the estimators](estimates-after-faults.md) | 76 from 83001 and 84001 | 2 |
+| **All of that, with other changes to admission and exits**; no tuning had seen these seeds | 108 from 85001 | **2** |
+
+So the home routes explain the gain, and these runs show none from the estimators. A part of it is a higher earlier p99, because sessions no longer keep a shorter route before the fault either.
+
+| Seed | What remained |
+|---|---|
+| 85029, 85067 | After a crowd, goodput was 89 and 75%. In the second, transfers kept returning to crowded home routes and stalling there for 12 s |
+| 83058 | A crowd met relays that still had their initial rate. Chat took seconds for 6 s after it, and fetches failed for 10.8 s |
+| 83032 | After a delay, downloads regained their share from the uploads in 11 s |
+
+In the last row's runs, nobody was refused and no chat's p99 exceeded a second from 10 s after the fault on. Outside crowds, opens of fetches failed in one of them (J17).
+The four such runs that we traced in earlier builds each had a single exit of 2 Mbit/s, which answered `interactive_load` for up to 9 s after a backlog of chat. Some of those networks are overloaded before their fault, and so pass the check with a chat that takes seconds then.
+
+**Not fixed: the estimate can collapse during a delay.** In `transient-faults:delay200`, a guard took the step for its own queue, and kept 83 of 500 kB/s until the delay ended. Chat gained 6 to 8 s, as with the old build, and the estimate was back within 2 s.
+
 ## Feedback loops
 
 [The client's repairs](retry-budget.md#feedback-loops) have their own table. These are the others that we know.
@@ -137,11 +161,11 @@ Those runs had no logs. These are the causes that we traced in the earlier ones:
 | Low estimate of a line, refusals, no load that could correct it | A mostly idle relay that refuses tests its line again |
 | Low limit of a downlink or server, no samples, a limit that stays low | Every limit rises without samples |
 | A cut's loss, a policer's verdict, a slow probe | A quick probe below 90% of the source's peak rate. The verdict expires after 15 time constants without a queue |
-| Low limit, input that does not follow it, no rise | 10% a second up to 90% of the peak rate. **None for the node's limit** once that peak has expired, unless servers wait for it |
+| Low limit, input that does not follow it, no rise | 10% a second up to 90% of the peak rate. The same up to 90% of the highest measured rate |
 | Low estimate of the uplink, slow probe of the downlink, no traffic to raise the estimate | An exceeded measurement is probed quickly |
-| Low estimate of the uplink, bursts that rarely wait for the pacer, slow growth | **Only 1 to 2% a second** |
+| Low estimate of the uplink, bursts that rarely wait for the pacer, slow growth | Pulses, below 80% of the highest estimate of the last 30 to 60 s |
 | Return, overdue confirmation, reversal, return | The deadline follows the route's round trip or build. Attempts are 2 s apart, and later a tenth of the outage |
-| Crowded home route, false stall, move, return | A stall within 10 s of a return continues the outage. After a stall of over 4 s, the transfer stays away |
+| Crowded home route, false stall, move, return | A stall within 10 s of a return continues the outage. After a stall of over 4 s, the transfer stays away for about two minutes |
 | Failed relay avoided, no evidence of its recovery | Twice the length of the outage, at most 120 s; a return to the first route probes it sooner |
 | Closed links, TLS handshakes, a full line | Handshakes take 40% of the uplink, and are refused beyond 1 s of backlog |
 | Loss, TCP's backoff at an exit's servers, longer silence | None of ours: about the length of the outage again |
