@@ -24,6 +24,8 @@ Virtual time on Linux 6.12; chat's median in ms, where 45 is the idle value.
 | **Not verified** | 100 ms | 47, 57, 45, 983 |
 | That, and a burst of padding when a circuit is requested | 100 ms | 49, 128, 132, 67 |
 
+With all later changes, four new seeds gave 45, 48, 45 and 45 ms.
+
 - **Every test was worse than none.** The ordinary padding left at the old rate and flooded the FIFO. The gentle one started the only collapse of its four runs, at a load of 88% that had been stable.
 - We expected jitter to cause false rates all the time, which is why we built the tests. Six runs with jitter, reordering or bursts of loss had none.
   Steps of 8 to 200 ms in the middle's delay caused one in three runs, which failed a fetch. That is the reason for the momentary refusals; two further runs had no refusal.
@@ -36,7 +38,7 @@ In the run with 983 ms, that raised the load from 228 to 297 kB/s without any ad
 
 ## Related rules
 
-- **Spares.** A spare's first stream ignored the low-rate limit until the slower average had followed. Applying it at once took `gradual-chat:large-replies` from 85 and 155 ms to 55 to 60 (three seeds).
+- **Spares.** A spare's first stream ignored the low-rate limit until the slower average had followed. Applying it at once took `gradual-chat:large-replies` from 85 and 155 ms to 55 to 60 (three seeds). Nine later runs on three kernels gave 60 to 79.
   An exit now answers `busy` to such a stream, so that the client repeats it.
 - **The halved limit** after an excess applied at every relay with bulk. It lay below one client's share, and made relays refuse users for seconds after a fault's backlog (J17).
   It now applies only on a line that has slowed or has no capacity, for which it was built.
