@@ -26,3 +26,5 @@ in 3 of 20 runs, since the proxy can read that whole upload before the response.
 **An application that ignores the close** and omits its body still sent its next request as that body. We had thought that nothing tells the two apart, but time and form together do:
 the first bytes of the body come after the response, and are a request line with an absolute `http://` URL. Both connections are now reset then (`next_request_does_not_pass_as_an_omitted_body`, which fails without the fix).
 Dropping every late body would cut the uploads of servers that answer first. A real body of that form and timing gets a reset too. A request after a *part* of a body, or whose first line comes in pieces, still passes.
+
+An independent model's test found that a `CONNECT` in place of the omitted body still reached the previous server, since only `http://` URLs were recognized. It is now reset too, and the same test covers it.

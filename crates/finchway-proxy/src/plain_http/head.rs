@@ -117,12 +117,14 @@ pub fn parse_request(head: &[u8]) -> io::Result<RequestHead> {
     })
 }
 
-/// Returns whether `bytes` start with a complete request line that has an absolute `http://` URL.
+/// Returns whether `bytes` start with a complete request line for a proxy: `CONNECT`, or any method
+/// with an absolute `http://` URL.
 pub fn is_proxy_request(bytes: &[u8]) -> bool {
     let mut request = httparse::Request::new(&mut []);
     // The headers do not fit, and may be incomplete.
     let _ = request.parse(bytes);
-    request.version.is_some() && request.path.and_then(split_url).is_some()
+    request.version.is_some()
+        && (request.method == Some("CONNECT") || request.path.and_then(split_url).is_some())
 }
 
 impl RequestHead {

@@ -438,6 +438,11 @@ fn next_request_does_not_pass_as_an_omitted_body() {
     let late_body = "x".repeat(next_request.len());
     for (bytes, expected, expected_end) in [
         (next_request, "", Err(ErrorKind::ConnectionReset)),
+        (
+            "CONNECT other.test:443 HTTP/1.1\r\n\r\n",
+            "",
+            Err(ErrorKind::ConnectionReset),
+        ),
         (&late_body, &late_body, Ok(())),
     ] {
         let mut exchange = start_exchange(&testnet, &format_put(bytes.len()));
