@@ -77,3 +77,26 @@ An independent model's test ran 111 random chains of three faults, with one-way 
 
 **A side effect that we did not trace.** A download beside over a hundred evicted uploads had taken up to 1.8 times as long, for some numbers of uploads.
 With this change it took its usual time for all 14 numbers from 105 to 180 that we tried, so its test now has to pass.
+
+## Packets by kind on a mostly idle network
+
+[Large runs](network-time.md) suggested that heartbeats are most of the packets. We counted over 20 s on a generated network of 34 relays and 100 clients, with an exchange every 5 to 15 s and no transfers. One run in real time:
+
+| A second | Relays | Clients |
+|---|--:|--:|
+| Writes to sockets | 1,203 | 312 |
+| Of those, only a heartbeat | 1,022 | 276 |
+| TCP segments sent | 2,795 | 517 |
+| Wake-ups | 3,154 | 537 |
+
+So heartbeats are 86% of the writes. With their ACKs they are about 1,950 segments, or 59%, by calculation. The rest includes the harness's reads of metrics, and directory updates, which are far more frequent on so small a network.
+The relays took 0.43 core, or 136 µs for each wake-up, and sending was 9% of the daemons' CPU time. **The cost is that of waking a virtual CPU, not of the packet.**
+
+We found no further cut within P2, and built none:
+
+| Option | Reason |
+|---|---|
+| An interval of 0.93 s, the limit above | It saves 24%, and leaves no margin for the path or for [late hosts](late-hosts.md) |
+| A longer interval on links with only standbys | It breaks P2 for those, and a client now builds its third circuit when such a link is overdue |
+| Heartbeats that leave early, to share a wake-up | A relay here woke 93 times a second, and at most about 15 of those were its own heartbeats' timers. It would send more packets |
+| All relays beat at common phases of the wall clock: toward middles, from middles, then toward clients | The three intervals of a chain would no longer add up, which allows about 1.7 s, by calculation. But it needs clocks within 0.1 s, sends all of a relay's heartbeats in one burst, and does not fit the longer circuits of services |

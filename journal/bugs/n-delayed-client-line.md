@@ -13,7 +13,9 @@ The far end's probe needs [its further second](../late-hosts.md#false-teardowns)
 | After | 0, 0 | 4.1, 4.8 |
 | Seed 47101, before; after | 12; 3 | 9.9; 4.0 beyond the idle median at p99 |
 
-**Still open.** In seed 47101, five circuits' probes took longer than the far end waits, and one link timed out later. A delay of over 2 s closes links as before.
+**Still open.** In seed 47101, five circuits' probes took longer than the far end waits, and one link timed out later. Of twelve further runs of `delayed-client`, one had a probe's timeout. By calculation, a delay of over 2.2 s closes links as before.
+In two of those runs, both on the newest kernel, downloads stayed at 45% of their rate for the remaining 13 s, where the old daemon had recovered after its teardowns.
+Traces of other runs showed the client's limit on its input, which takes the delay for a full uplink and holds for 30 s.
 
 **Cost.** If a client or its guard is cut off, and its old input arrives after it has also been paused, the teardown takes up to 4.4 s instead of about 3.8.
 With both changes, six runs of about 430 overlapping random faults each had slowest teardowns of 3.8 to 4.8 s, against 3.7 to 4.8 before them.
