@@ -40,3 +40,21 @@ One machine was paused for 10 s at 46 s, one cut off for 10 s at 64 s, and one k
 
 The two latest machines lay on 17% of the exchanges, and on 84% of the slowest 1%. Only six measured flows crossed a saturated relay, so later runs need more transfers.
 102 of the 640 relays, which all started together, got no answer to their line test in time, and began at the conservative rate.
+
+## 640 relays, after them
+
+The same with the daemon of `dbe194fc`, seed 9102 and twice the transfers (`--bulk-clients 4`). One run, on other machines, so the two tables do not say what a change gained.
+The hosts withheld 22% of the CPU time, and 58% of the worst machine's. Packets were 15 ms late at p99, so the run as a whole is invalid, like the two of 0.4.0 on such hosts. Those had 95 false teardowns and a gap of 15.8 s.
+
+| | All paths | Punctual paths | Bound |
+|---|--:|--:|--:|
+| An exchange under load, over its flow's idle median: p50; p99; last | 9.1; 122; 667 ms, of 5,078 | 5.9; 31; 64 ms, of 590 | |
+| Its added p99 | 74 ms | 26 ms | 50 |
+| The same across saturated relays | 59 ms, of 419 | 24 ms, of 42 | 50 |
+| Longest gap of a download | 1,116 ms | 616 ms | 1,000 |
+| Refusal p50; p99 | 2.0; 40 ms, of 904 | 1.4; 9.6 ms, of 305 | 10 |
+| Stall of a stream that keeps its far end and a guard: p50; p90; p99; last | 265; 657; 1,280; 1,503 ms | | 1,500 at p99 |
+| Slowest teardown; false ones | 3.3 s; 0 | | 5; 0 |
+
+**P3 to P5 hold on the punctual paths.** P1 held for 5.9 million cells, and all 5,641 resumes were exact. The eight slowest exchanges and both gaps over 1 s lie between 41.6 and 42.8 s, and all cross the machine with the latest packets.
+Not examined: one chat had no data for the 50 s from its client's cut to the end of the run, during which a further machine was killed, and the report lacks the first byte of at least one upload.
