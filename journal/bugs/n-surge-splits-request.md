@@ -55,7 +55,7 @@ A TLS server's first answer is below a first flight, so such connections were ra
 
 Half of those 36 kB is a second flight, which the ACKs of the first release. We first thought that only a race could prevent that: a smaller buffer between the first two segments, which drops one if it is late.
 But the buffer can shrink before the request if it stays unlocked, since Linux then enlarges it for the window that it has advertised. A lower clamp would not do, because recent kernels reset it at the first full segment.
-In a surge, an exit with the privilege now does that for first requests, until the first read or 0.25 s of silence.
+In a surge, an exit with the privilege now does that for first requests, until the first read, or 0.25 s without any answer. [An earlier end](n-first-answer-limit-drops-segment.md) dropped a segment.
 
 | | Split requests | Waiting, two flights | Waiting, one flight |
 |---|--:|--:|--:|
@@ -66,7 +66,7 @@ In a surge, an exit with the privilege now does that for first requests, until t
 | Their last first byte | 1.4 s | 8.6 s | 5.0 s |
 | The same from a near server that thinks for up to 0.3 s | 88 of 90; 0.7 s | 0; 6.5 s | 0; 3.8 s |
 
-The last three rows are single runs in real time. An upgrade within that quarter of a second locks the small buffer, which could then drop a segment. We have not tested that.
+The last three rows are single runs in real time. An upgrade before that read locks the small buffer, which could then drop a segment. We have not tested that.
 
 ## What remains
 

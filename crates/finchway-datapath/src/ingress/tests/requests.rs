@@ -443,3 +443,18 @@ fn first_requests_of_a_surge_each_take_only_a_first_window_of_the_line() {
     assert!(max_queue < 25.0, "the downlink queued {max_queue} ms");
     assert!((keys.iter()).all(|&key| exit.streams[key].received_bytes >= FIRST_FLIGHT_BYTES));
 }
+
+/// A server sends the last, short segment of its window on its persist timer. A locked buffer would drop it.
+#[test]
+fn a_limited_first_answer_keeps_its_buffer_unlocked_until_its_turn() {
+    let mut exit = Exit::with_privilege(true);
+    let keys = [(); 300].map(|()| exit.send_request(10, ENDLESS));
+    exit.run_for(1500);
+    let waiting_streams =
+        Vec::from_iter(keys.iter().map(|&key| &exit.streams[key]).filter(|stream| {
+            stream.turn_count == 0
+                && (FIRST_FLIGHT_BYTES..FIRST_WINDOW_BYTES).contains(&stream.received_bytes)
+        }));
+    assert!(waiting_streams.len() > 50, "{}", waiting_streams.len());
+    assert!((waiting_streams.iter()).all(|stream| !stream.wire.is_buffer_locked(0)));
+}
