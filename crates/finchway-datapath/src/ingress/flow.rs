@@ -84,6 +84,8 @@ pub(super) struct ServerFlow {
     pub grant_bytes: Option<usize>,
     /// That turn waits until this time, so that its flight meets no other.
     pub turn_at: Option<Instant>,
+    /// The stream gets no turn until the requests that were held at this time have left.
+    pub deferred_at: Option<Instant>,
     /// The window that the next write advertises in place of a withdrawn one.
     pub narrowed_bytes: Option<usize>,
     /// The held request is not the connection's first, so its window may be withdrawn.
@@ -137,6 +139,7 @@ impl ServerFlow {
             peek_at: None,
             grant_bytes: None,
             turn_at: None,
+            deferred_at: None,
             narrowed_bytes: None,
             allows_withdrawal: false,
             answer_bytes: 0,
@@ -273,6 +276,7 @@ impl ServerFlow {
     /// Starts the next answer, for which the request advertises `window_bytes`.
     pub fn start_answer(&mut self, window_bytes: usize) {
         self.window.set_size(window_bytes);
+        self.deferred_at = None;
         (self.has_short_answer, self.request_offset) = (false, 0);
         (self.is_window_limited, self.has_handshake_window) = (false, false);
         // The server may have had nothing to send before this request.

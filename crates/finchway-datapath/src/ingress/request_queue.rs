@@ -37,6 +37,12 @@ const MAX_SIMULTANEOUS_COUNT: usize = 4;
 /// A download whose request left this long before the oldest held one belongs to the same burst.
 const MAX_BURST_GAP: Duration = Duration::from_millis(100);
 
+/// How often a stream with deferred turns checks the held requests, which other workers release too.
+pub(super) const DEFERRAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A transfer's first turn brings about half of this, so resumptions leave half of the rate to other turns.
+const RESUMPTION_BYTES: f64 = 9000.0;
+
 #[derive(Debug)]
 pub(super) struct HeldRequest {
     /// The worker that has the stream `key`.
@@ -61,6 +67,7 @@ pub(super) struct RequestQueue {
     /// When the latest request left, and whether it was an overdue one.
     latest_release: (Instant, bool),
     surge_started_at: Option<Instant>,
+    next_resumption_at: Instant,
 }
 
 impl RequestQueue {
@@ -73,6 +80,7 @@ impl RequestQueue {
             recent_requests: RateMeter::new(HISTORY_TIME_CONSTANT, now),
             latest_release: (now, false),
             surge_started_at: None,
+            next_resumption_at: now,
         }
     }
 
@@ -81,6 +89,36 @@ impl RequestQueue {
         let flight_count = (rate * REPORT_INTERVAL.as_secs_f64()) as usize / FIRST_FLIGHT_BYTES;
         self.get_longest_wait(now) >= REPORT_INTERVAL
             || self.requests.len() > MAX_SIMULTANEOUS_COUNT.max(flight_count)
+    }
+
+    /// Returns whether a request is overdue, or will be if each one that keeps its window brings a first flight
+    /// over a downlink of `measured_rate`.
+    pub fn expects_overdue_request(&self, measured_rate: Option<f64>, now: Instant) -> bool {
+        let byte_count = (self.requests.len() - self.withdrawable_count) * FIRST_FLIGHT_BYTES;
+        self.get_longest_wait(now) >= MAX_DELAY
+            || measured_rate.is_some_and(|rate| byte_count as f64 > rate * MAX_DELAY.as_secs_f64())
+    }
+
+    /// Returns whether a transfer that has had no turn since `deferred_at` may resume: the requests that were
+    /// held then have left. While other turns wait, resumptions are spaced for a downlink of `rate`.
+    pub fn admit_resumption(
+        &mut self,
+        deferred_at: Instant,
+        rate: f64,
+        has_waiting_turns: bool,
+        now: Instant,
+    ) -> bool {
+        if (self.requests.front()).is_some_and(|request| request.held_at <= deferred_at) {
+            return false;
+        }
+        if has_waiting_turns {
+            if self.next_resumption_at > now + DEFERRAL_CHECK_INTERVAL {
+                return false;
+            }
+            self.next_resumption_at =
+                self.next_resumption_at.max(now) + Duration::from_secs_f64(RESUMPTION_BYTES / rate);
+        }
+        true
     }
 
     pub fn push_request(&mut self, request: HeldRequest) {

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use finchway_scheduler::priority::Backlog;
+
 use super::ServerWindows;
 use crate::{
     SocketIo,
@@ -209,6 +211,36 @@ impl ServerWindows {
         {
             self.budget
                 .release_tokens(window_bytes.min(MAX_FIRST_ANSWER_BYTES), now);
+        }
+    }
+
+    /// Call when an answer has filled its window. While requests are held, turns have a small fraction of the
+    /// rate, which running transfers need. So in a long surge, an answer that has had a first flight waits for
+    /// the requests that are held now. Later requests do not extend that wait.
+    pub(super) fn defer_turns(&self, flow: &mut ServerFlow, now: Instant) {
+        let measured_rate = self.budget.is_measured().then(|| self.budget.get_rate());
+        if let FlowState::AwaitingResponse { window_bytes, .. } = flow.state
+            && window_bytes >= FIRST_FLIGHT_BYTES
+            && (self.requests.lock()).expects_overdue_request(measured_rate, now)
+        {
+            flow.deferred_at = Some(now);
+        }
+    }
+
+    /// Allows turns again once the requests that [`Self::defer_turns`] has waited for have left.
+    pub(super) fn end_deferral(&mut self, flow: &mut ServerFlow, now: Instant) {
+        let has_ended = |time: &mut Instant| {
+            let has_waiting_turns = self.turns.get_ready_flow_count() > 0;
+            (self.requests.lock()).admit_resumption(
+                *time,
+                self.budget.get_rate(),
+                has_waiting_turns,
+                now,
+            )
+        };
+        if flow.deferred_at.take_if(has_ended).is_some() && !self.turns.is_scheduled(flow.id) {
+            // Otherwise it would lead the progress floor as a new transfer, and pass the running ones.
+            (self.turns).record_service(flow.id, 0, Backlog::Blocked, now);
         }
     }
 

@@ -219,20 +219,53 @@ fn running_downloads_move_during_a_surge_of_requests() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a surge of first requests stalls a running download")]
 fn running_download_moves_every_second_during_a_surge_of_first_requests() {
-    let mut exit = Exit::new();
-    let key = exit.send_request(10, ENDLESS);
-    exit.run_for(3000);
-    (0..600).for_each(|_| _ = exit.send_request(10, ENDLESS));
-    for second in 0..12 {
-        let previous_bytes = exit.streams[key].received_bytes;
-        exit.run_for(1000);
-        assert!(
-            exit.streams[key].received_bytes > previous_bytes,
-            "known issue: a surge of first requests stalls a running download in second {second}"
-        );
+    run_in_both_modes(|mut exit| {
+        let key = exit.send_request(10, ENDLESS);
+        exit.run_for(3000);
+        let surge_keys = [(); 600].map(|()| exit.send_request(10, ENDLESS));
+        let mut gap_milliseconds = 0;
+        for step in 0..280 {
+            let previous_bytes = exit.streams[key].received_bytes;
+            exit.run_for(50);
+            let is_stalled = exit.streams[key].received_bytes == previous_bytes;
+            gap_milliseconds = usize::from(is_stalled) * (gap_milliseconds + 50);
+            assert!(gap_milliseconds < 950, "the download stalls in step {step}");
+        }
+        assert_transfers_move(&mut exit, &surge_keys, 1000);
+    });
+}
+
+fn assert_transfers_move(exit: &mut Exit, keys: &[StreamKey], milliseconds: usize) {
+    let byte_counts = Vec::from_iter(keys.iter().map(|&key| exit.streams[key].received_bytes));
+    exit.run_for(milliseconds);
+    for (&key, byte_count) in keys.iter().zip(byte_counts) {
+        assert!(exit.streams[key].received_bytes > byte_count);
     }
+}
+
+#[test]
+fn a_lasting_backlog_of_requests_starves_no_new_transfer() {
+    run_in_both_modes(|mut exit| {
+        // Each answer is followed by another request, so 150 are held at all times.
+        let mut keys = [(); 150].map(|()| exit.send_request(10, 14_000));
+        let mut run_with_backlog = |exit: &mut Exit, milliseconds: usize| {
+            for _ in 0..milliseconds / 10 {
+                exit.run_for(10);
+                for key in &mut keys {
+                    if !exit.is_request_held(*key) {
+                        *key = exit.send_request(10, 14_000);
+                    }
+                }
+            }
+        };
+        run_with_backlog(&mut exit, 1000);
+        let key = exit.send_request(10, ENDLESS);
+        run_with_backlog(&mut exit, 6000);
+        let previous_bytes = exit.streams[key].received_bytes;
+        run_with_backlog(&mut exit, 1000);
+        assert!(exit.streams[key].received_bytes > previous_bytes.max(3 * FIRST_WINDOW_BYTES / 2));
+    });
 }
 
 #[test]
