@@ -145,7 +145,14 @@ impl Sessions {
         if is_client && extensions.contains(Extension::DownlinkOverload) {
             multiplexer.report_overload(
                 context.ingress.overload.is_overloaded(context.now),
+                |key| {
+                    let stream = &self.streams[key];
+                    stream.get_sendable_bytes() > 0
+                        || (stream.attachment.as_ref())
+                            .is_some_and(|attachment| attachment.is_opening())
+                },
                 &mut writer,
+                context.now,
             );
         }
         let first_stream = multiplexer.send_queue.iter().next();

@@ -112,6 +112,7 @@ impl Sessions {
             if content.has_data() && (is_large || demand != Demand::Low) {
                 (context.ingress).record_download(&mut multiplexer.download, context.now);
             }
+            multiplexer.record_input_data(content.data_length, context.now);
             multiplexer.input_filter.check_cell(
                 content,
                 context.now + context.suspended_duration - multiplexer.requested_at,
