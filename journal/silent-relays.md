@@ -25,7 +25,7 @@ Yet each failed relay's neighbour knew of the failure within 0.85 s, from its he
 ## Changes
 
 1. **A guard tells its client when a middle's heartbeat is overdue** (`MiddleSilent`), and the client watches its own links. No later hop can cause either, which removes the objection to repairing idle streams.
-   If both circuits have such a *silent* relay, or one has and the other stalls, the race for a third circuit starts at once. The silent relays count as failed, so two silent middles bring a fourth without a timeout.
+   If both circuits have such a *silent* relay, or one has and the other stalls, the race for a third circuit starts at once. Two silent relays count as failed ([one does not](bugs/n-exit-stall-replaces-middle.md)), so two silent middles bring a fourth without a timeout.
    A running race takes up new routes, and no longer waits until all its builds are overdue.
 2. **A download that has paused for 0.55 s behind a silent relay has stalled**, and needs no answer from a standby whose relays are not silent.
 3. **A silent middle is replaced if the other circuit's guard is silent too.** That race had only two routes, and both failed in 1 of 25.

@@ -215,9 +215,10 @@ fn plan_build(state: &mut State, id: GroupId, priority: Priority) {
 
 /// Makes routes avoid the silent relays of a group that needs a third circuit, without the wait for a
 /// handshake's timeout. A guard could fail the handshake with a middle just as well.
+/// A single silent relay gets no record, because an exit can cause the other circuit's stall.
 fn record_silent_relays(state: &mut State, id: GroupId) {
     let group = &state.groups[id];
-    if !group.circuits.has_silent_pair() {
+    if !group.circuits.has_two_silent_relays() {
         return;
     }
     let steps = Vec::from_iter(group.circuits.iter_silent_steps());

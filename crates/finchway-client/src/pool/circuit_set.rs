@@ -149,6 +149,23 @@ impl CircuitSet {
             && (self.iter()).any(|circuit| circuit.silent_hop != Some(HopRole::Guard))
     }
 
+    /// Returns whether a silent pair has two silent relays, which no later hop can cause.
+    pub fn has_two_silent_relays(&self) -> bool {
+        self.has_silent_pair() && self.iter_silent_steps().count() == 2
+    }
+
+    /// Yields the steps from either guard to the silent relay of a pair whose other circuit only stalls.
+    pub fn iter_suspect_steps(&self) -> impl Iterator<Item = Step> {
+        let is_suspect = self.has_silent_pair() && !self.has_two_silent_relays();
+        let steps = self.iter_silent_steps().filter(move |_| is_suspect);
+        steps.flat_map(|step| {
+            self.iter().map(move |circuit| Step {
+                from: circuit.route.get_step_to(step.role).from,
+                ..step
+            })
+        })
+    }
+
     /// Yields the step to each circuit's silent relay.
     pub fn iter_silent_steps(&self) -> impl Iterator<Item = Step> {
         self.iter().filter_map(Circuit::get_silent_step)

@@ -43,6 +43,11 @@ pub struct Pool {
 }
 
 impl Pool {
+    #[cfg(test)]
+    pub(super) fn get_state(&self) -> &State {
+        &self.state
+    }
+
     pub fn new(settings: PathSettings, sample: GuardSample, now: Instant) -> Self {
         let mut state = State::new(Policy::new(settings, sample, now), now);
         state

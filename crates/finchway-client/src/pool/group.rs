@@ -272,6 +272,7 @@ impl Group {
                 .iter()
                 .filter_map(|build| build.stalled_step)
                 .chain(self.circuits.iter_silent_steps().filter(|_| is_standby))
+                .chain(self.circuits.iter_suspect_steps())
                 .collect(),
             is_resume: priority.is_resume(),
             is_standby,

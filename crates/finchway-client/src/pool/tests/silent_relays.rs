@@ -77,6 +77,23 @@ fn only_a_second_silent_relay_replaces_a_silent_middle() {
 }
 
 #[test]
+fn stall_beside_a_silent_relay_records_no_failure() {
+    for role in [HopRole::Guard, HopRole::Middle] {
+        let (mut simulation, [_, standby_id]) = start_with_standby();
+        let route = simulation.circuits[&standby_id].order.route.clone();
+        let relay = silence_relay(&mut simulation, standby_id, role);
+        simulation.send_circuit_event(0, CircuitEvent::Health(CircuitHealth::Overdue));
+        assert!(!simulation.routes.is_empty());
+        assert!(!(simulation.routes.iter()).any(|route| route.contains_node(relay)));
+        let policy = &simulation.pool.get_state().policy;
+        assert!(
+            !policy.has_recent_failure(&route, simulation.now),
+            "{role:?}"
+        );
+    }
+}
+
+#[test]
 fn standby_with_a_silent_middle_is_replaced_by_one_build() {
     let (mut simulation, [primary_id, standby_id]) = start_with_standby();
     silence_relay(&mut simulation, standby_id, HopRole::Middle);
