@@ -183,7 +183,7 @@ impl Disruption<'_> {
             FaultKind::Terminate if self.is_fatal() && self.position > 0 => self.find_loss_time(),
             _ => Duration::ZERO,
         };
-        start.max(self.fault.period.start)..end + BACKLOG_TIME
+        start.max(self.start_time)..end + BACKLOG_TIME
     }
 
     /// Returns when the stream left the last circuit on which its far end answered. A far end serves

@@ -1,6 +1,7 @@
 //! The same for a second recording, in which a stream leaves the paused `middle0` for its standby.
 
 use super::*;
+use crate::records::node_history::StreamRecord;
 
 const START_UNIX_TIME: Duration = Duration::from_micros(1_799_433_187_243_465);
 
@@ -34,6 +35,27 @@ fn recovery_from_a_drain_counts_from_the_move_to_that_relay_and_from_a_kill_does
     );
     assert!(compute_recovery_ms(drain, 0) > compute_recovery_ms(drain, 4000));
     assert!(compute_recovery_ms(drain, 0) < compute_recovery_ms(kill, 0));
+}
+
+#[test]
+fn drain_excuses_no_exchange_before_the_move_to_that_relay() {
+    for (kind, expected_count) in [(FaultKind::Kill, 1), (FaultKind::Terminate, 0)] {
+        let mut records = load_moves("", |_| {});
+        let streams = &mut records.histories.get_mut("client0").unwrap().streams;
+        let has_moved = |stream: &&mut StreamRecord| stream.changes.iter().any(is_move);
+        let stream = streams.iter_mut().find(has_moved).unwrap();
+        for change in &mut stream.changes {
+            change.time = change.time.max(Duration::from_secs(2));
+        }
+        let port = stream.application_port.unwrap();
+        add_connection(&mut records, port);
+        records.faults[0].kind = kind;
+        records.faults[0].period.start = Duration::ZERO;
+        get_workload(&mut records).exchanges.clear();
+        add_exchange(&mut records, 1, 500);
+        let history = HistoryReport::new(&records).unwrap();
+        assert_eq!(history.disrupted_exchange_count, expected_count, "{kind}");
+    }
 }
 
 #[test]
