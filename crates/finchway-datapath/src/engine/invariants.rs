@@ -55,7 +55,9 @@ impl Engine {
                 let flow = self.forwarder[attachment.channel].flow;
                 let is_deferred = multiplexer.deferred_until.is_some()
                     && self.context.scheduler.is_scheduled(flow);
-                let awaits_receipt = multiplexer.is_window_blocked && multiplexer.is_window_full();
+                let awaits_receipt = multiplexer.is_window_blocked
+                    && multiplexer.is_window_full()
+                    && !stream.has_unsent_stop();
                 assert!(
                     !stream.has_messages()
                         || multiplexer.has_messages()

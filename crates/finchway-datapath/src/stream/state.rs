@@ -181,6 +181,13 @@ impl StreamState {
             && connection.read_unconfirmed_bytes() == 0;
     }
 
+    /// Returns whether the stream's next turn writes `StopSending`.
+    pub fn has_unsent_stop(&self) -> bool {
+        self.needs_stop()
+            && (self.attachment.as_ref())
+                .is_some_and(|attachment| matches!(attachment.phase, AttachmentPhase::Open))
+    }
+
     fn needs_stop(&self) -> bool {
         self.is_confirmed() && !self.may_acknowledge()
     }

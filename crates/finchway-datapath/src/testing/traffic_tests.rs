@@ -11,7 +11,7 @@ use super::{
     network::{CLIENT, EXIT},
 };
 use crate::{
-    Command, LinkCommand, StreamEvent,
+    Command, LinkCommand, StreamCommand, StreamEvent,
     command::{CommandBatch, WorkerCommand},
     table::Address,
 };
@@ -179,6 +179,26 @@ fn request_is_answered_within_a_second_behind_the_transfers_of_its_circuit() {
             application.is_none_or(|application| application.read_bytes == 1),
             "no answer behind transfers of {sizes:?} bytes"
         );
+    }
+}
+
+/// The engine's invariants fail if the message is not scheduled.
+#[test]
+fn stop_sending_passes_a_full_bulk_window() {
+    const GUARD: usize = 1;
+
+    let mut case = Case::new(&mut Choices(&[]));
+    case.client.ignores_health = true;
+    let uplink = case.network.nodes[GUARD].shared.get_uplink();
+    uplink.set_bandwidth_rate(Some(12_000), case.network.now);
+    for _ in 0..3 {
+        (case.client).open_stream(&mut case.network, EXIT, (1 << 20, 1));
+    }
+    run_rounds(&mut case, 10_000);
+    for index in 0..3 {
+        let command = StreamCommand::StopReceiving { is_orderly: true };
+        case.network.nodes[CLIENT].post_to_stream(case.client.streams[index].locator, command);
+        run_rounds(&mut case, 300);
     }
 }
 

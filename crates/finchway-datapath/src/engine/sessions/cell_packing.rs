@@ -467,10 +467,11 @@ impl Sessions {
     }
 }
 
-/// Returns whether the stream's next turn needs no open, confirmation, acknowledgement or seek.
+/// Returns whether the stream's next turn needs no open, confirmation, acknowledgement, seek or stop.
 fn has_only_data(stream: &StreamState) -> bool {
     (stream.attachment.as_ref()).is_some_and(|attachment| !attachment.is_opening())
         && stream.receiver.get_unacknowledged_bytes() == 0
         && !stream.receiver.has_unreported_progress()
         && !stream.sender.has_control_messages()
+        && !stream.has_unsent_stop()
 }
