@@ -15,6 +15,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 ## Uplink and sockets
 
 - [queue-model](queue-model.md): Measuring the uplink by fitting a queue to the sender's own bytes.
+- [estimates-after-faults](estimates-after-faults.md): Trials behind fq_codel, pulses after a dip, and the pacer's overdraft.
 - [rate-controller](rate-controller.md): A ramp with a delay threshold. **Partly replaced** by [queue-model](queue-model.md).
 - [tick](tick.md): How often a relay wakes, and what that costs.
 - [write-path-layers](write-path-layers.md): What each layer of the first write path gains.
@@ -33,6 +34,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 
 - [window-leases](window-leases.md): A first flight for every server, and further bytes as leases of one budget.
 - [generated-network](generated-network.md): Held requests, colliding flights and shrinking windows at the slow exits of 160 relays.
+- [window-announcements](window-announcements.md): The renewed trace of slow exits, and why their flights missed the schedule.
 - [window-restoration](window-restoration.md): Announcing a window to a silent server, and withdrawing only in surges of downloads.
 - [waking-streams](waking-streams.md): Why streams that wake together stalled or delayed chat, and why pages waited at a full exit.
 - [busy-exit](busy-exit.md): Pages through a saturated exit, why its streams failed at 1 Gbit/s, its CPU time, its second worker, lookups and distant servers, and which window rules matter.
@@ -61,6 +63,10 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [failover](failover.md): Detecting a stall, and moving in one flight.
 - [moving-transfers](moving-transfers.md): Bounding the stale and duplicate cells of a move.
 - [shared-circuits](shared-circuits.md): Streams behind a new download's queue.
+- [bounded-queues](bounded-queues.md): Streams that stall each other on a slow line: the bulk window, crowds and small cells.
+- [late-margin](late-margin.md): When a round trip counts as late.
+- [silent-relays](silent-relays.md): Using heartbeats to repair a double failure.
+- [late-hosts](late-hosts.md): Hosts that stall with their packets, and what amplified their lateness.
 - [stall-notices](stall-notices.md): Late and false teardowns under repeated faults.
 - [correlated-failures](correlated-failures.md): A third circuit in time, when the standby has failed with its primary.
 - [standbys](standbys.md): Ready standby circuits against building on demand.
@@ -116,6 +122,8 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [stream-memory](stream-memory.md): Reserving memory for credit and kernel buffers.
 - [admission](admission.md): When a node refuses, and the bounds on peers.
 - [false-refusals](false-refusals.md): Refusals of load that fits, and `max_circuits` as a ceiling.
+- [bursts-that-fit](bursts-that-fit.md): Why the pace of starts follows the downlink.
+- [slowed-lines](slowed-lines.md): Admitting by a line's first queue, and three tests with padding that failed.
 - [refusal-latency](refusal-latency.md): Where a refusal waits.
 - [capacity-test](capacity-test.md): A new relay's test of its line, and the authorities' tests of its claim.
 - [uplink-test](uplink-test.md): Measuring an idle uplink with padding. **Replaced** by [capacity-test](capacity-test.md).
@@ -182,6 +190,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [performance-0.1](performance-0.1.md): Latency and goodput of 0.1.0.
 - [capacity-0.1](capacity-0.1.md): CPU and memory of a busy relay in 0.1.0.
 - [ablation](ablation.md): Which of 22 control mechanisms in 0.1.0 had an effect.
+- [punctual-paths](punctual-paths.md): 640 and 6,500 relays on late hosts, judged where the packets were on time.
 - [network-time](network-time.md): Where the time goes on a whole network, beside its limits.
 - [whole-network](whole-network.md): The promises on up to 6,500 relays.
 - [promise-check](promise-check.md): Independent checks of the promises in 0.1.0.
