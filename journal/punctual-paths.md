@@ -101,7 +101,7 @@ The tenth of the machines with the latest packets lay on 21% of the exchanges, a
 We did not show that. Without the eight machines that had the most late refusals, 831 refusals remain, with a p50 of 1.8 ms and a p99 of 212.
 
 **The sockets.** Every 2 s, a script of low priority was to note each socket with a TCP backoff, or with unsent bytes for over a second. During the 4.4 s gap, the only one at that exit or its peers was a server's socket that faced a closed window.
-But the script starved on the same machines, and left no record there for up to 11 s, so this shows little. No gap came near the 9 and 16 s that had followed a machine's pause.
+But the script probably starved on the same machines, since it left no record there for up to 11 s, so this shows little. No gap came near the 9 and 16 s that had followed a machine's pause.
 
 **Seen, and not traced.**
 
