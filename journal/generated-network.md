@@ -28,6 +28,33 @@ So nothing waits for a CPU. The median exit used 81 to 84% of its uplink.
 So the tail follows the start of downloads more than a full line. That 1% is only 12 to 14 exchanges, which is why the p99 varies by 11 ms between seeds.
 At a fault, streams with a standby are within twice their limit. The others wait for timeouts and further middles, and take 3.5 to 4.6 times their limit.
 
+## After that work
+
+`96198ee0` (0.4.0) and `0dd08609` alternated on seeds 901 to 903. The machine's host was contended, so four of the twelve runs are no results, one in each column. A cell has the other two. Times are in ms.
+
+| | 0.4.0 | New | 0.4.0, 20% cut off | New, 20% cut off | Limit |
+|---|---|---|---|---|--:|
+| Packets late, p99 | 0.4, 1.7 | 0.5, 1.2 | 0.8, 2.8 | 3.5, 3.2 | 4 |
+| An exchange over its idle median, p50 | 11.6, 10.2 | 9.8, 11.4 | 10.9, 10.5 | 13.0, 11.5 | |
+| p90 | 26, 23 | 23, 25 | 24, 25 | 29, 27 | |
+| Added p99 across saturated relays | 39, 33 | 44, 39 | 32, 49 | 46, 56 | 14 |
+| The same in the first 15 s | 46, 39 | 57, 41 | 37, 45 | 54, 46 | 14 |
+| Longest gap of a download | 809, 706 | 627, 625 | 636, 933 | 891, 628 | |
+| Refusal p99 | 13, 18 | 9.8, 2.8 | 45, 26 | 19, 23 | 3.5 |
+| Downloads, Mbit/s | 63.7, 62.8 | 63.3, 65.0 | 56.2, 59.6 | 63.1, 58.9 | 80 |
+| Stall of a stream that keeps its far end and a guard, p50 | | | 389, 466 | 365, 321 | 250 |
+| p90 | | | 1,094, 1,091 | 831, 714 | 450 |
+| p99 | | | 2,050, 2,003 | 1,541, 984 | 610 |
+| Last | | | 6,992, 4,086 | 1,615, 1,265 | |
+
+The new build's invalid run with the cut had a stall p99 of 1,728. The later rule that [only two silent relays count as a failure](silent-relays.md) has not run at this size.
+
+**The stalls have improved, and the delay has not been shown to.** An earlier batch had 43, 38 and 36 ms for `b72fde2c`, against 40, 34 and 32 after the [changes to the exits](window-announcements.md). Here the new build is 5 to 14 ms worse in every comparison of that row.
+Its runs with the cut had later packets, and the p99 rests on about a dozen exchanges. A regression in the commits between the two batches is not excluded.
+
+**What stands in the way now.** A stall waits 0.85 s for a heartbeat, and then for a build over new links ([silent relays](silent-relays.md)). A download's first window queues for about 18 ms at a slow exit, and a smaller one cuts replies.
+The measurement needs more probes, or more runs, to resolve 5 ms.
+
 ## Problem
 
 `testnet generate --relays 160 --clients 1500 --rate-divisor 20` added 44 to 50 ms at p99 and carried 54 to 58 Mbit/s with 0.3.0. Afterwards it added 81 to 164 ms and carried 49 to 50
