@@ -38,3 +38,6 @@ The 95% interval of the difference is -1.1 to +2.5 Mbit/s, so the two earlier se
 
 The new middle relayed 5 to 18% less per CPU-second in all three pairs. The first new run was slow in all four scenarios, and the third faster in the other three, so the host explains a part.
 Reading the changes to the forwarder showed no new work per cell. The exit's run with 644 Mbit/s was not traced.
+
+A second batch compared `b72fde2c`, from before that work, with `e66af502`, on seeds 91811 to 91815. The middle had 1.02, 0.90, 0.78, 0.92 and 1.07 Gbit per CPU-second before, and 1.03, 1.02, 0.94, 1.00 and 1.02 after.
+So the work on speed shows no cost there, and one build varies by more than the difference above. Whether the earlier fixes cost something remains open.

@@ -694,7 +694,11 @@ async fn slow_connects_make_no_request_wait_and_end_with_their_streams() {
         .await
         .expect("the endpoint stays busy");
     assert_eq!(reason, Some(ResetReason::Overloaded));
-    assert!(get_descriptor_count() > idle_count);
+    let status = fixture.endpoint.get_status();
+    assert!(
+        status.admission.descriptor_count > idle_count,
+        "idle_count={idle_count}, {status:?}"
+    );
     drop(requests);
     let release = wait_until(|| get_descriptor_count() == idle_count);
     timeout(step_timeout, release)
