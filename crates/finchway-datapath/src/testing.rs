@@ -25,6 +25,8 @@ mod indirect_link_tests;
 #[cfg(test)]
 mod input_filter_tests;
 #[cfg(test)]
+mod isolation_tests;
+#[cfg(test)]
 mod kill_tests;
 pub(crate) mod memory_socket;
 #[cfg(test)]

@@ -32,8 +32,6 @@ pub enum Extension {
     Busy = 20,
     /// Of a circuit: [`StreamMessage::Connected`](crate::message::StreamMessage::Connected).
     ConnectedAddress = 21,
-    /// Of a circuit: [`Message::DownlinkOverload`](crate::message::Message::SmallCells).
-    DownlinkOverload = 25,
     /// Of a link: [`Frame::MiddleSilent`](crate::frame::Frame::MiddleSilent).
     MiddleSilent = 26,
     /// Of a link: [`Frame::DeliveryRequest`](crate::frame::Frame::DeliveryRequest), and the answer to it.
@@ -61,11 +59,9 @@ impl Extension {
             | Self::MiddleSilent
             | Self::Delivery => ExtensionScope::Link,
             Self::Busy => ExtensionScope::Join,
-            Self::MoveRequest
-            | Self::HiddenServices
-            | Self::Datagrams
-            | Self::ConnectedAddress
-            | Self::DownlinkOverload => ExtensionScope::Circuit,
+            Self::MoveRequest | Self::HiddenServices | Self::Datagrams | Self::ConnectedAddress => {
+                ExtensionScope::Circuit
+            }
         }
     }
 

@@ -367,7 +367,6 @@ mod tests {
             Extension::HiddenServices,
             Extension::Datagrams,
             Extension::ConnectedAddress,
-            Extension::DownlinkOverload,
         ]);
         for (offered, supported, expected) in
             [(all, all, shared), (all, none, none), (none, all, none)]

@@ -127,9 +127,6 @@ define_tagged_enum! {
         Protect(token: CircuitToken) = 5,
         /// The far end's one answer to [`Message::Protect`].
         MoveRequest(request: MoveRequest) = 6,
-        /// From the client: whether its downlink carries so many transfers that a large cell for each
-        /// would take most of a second.
-        DownlinkOverload(is_overloaded: bool) = 7,
     }
 }
 
@@ -296,7 +293,6 @@ impl<'a> Message<'a> {
 
         match self {
             Self::Protect(_) | Self::MoveRequest(_) => Some(Extension::MoveRequest),
-            Self::DownlinkOverload(_) => Some(Extension::DownlinkOverload),
             Self::Control(Listen(_) | Incoming(_) | Accept(_) | Authorize(_) | Gateways(_)) => {
                 Some(Extension::HiddenServices)
             }

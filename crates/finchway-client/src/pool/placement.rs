@@ -210,7 +210,7 @@ fn change_to_bulk_group(state: &mut State, id: StreamId, group_id: GroupId) {
 
 /// Gives a transfer that shares its circuit one of its own, unless all of the path's would then be
 /// too slow. Such a crowd is divided between two circuits, which fill both guards' lines.
-pub fn place_transfer(state: &mut State, id: StreamId, circuit_rate: u32, is_line_full: bool) {
+pub fn place_transfer(state: &mut State, id: StreamId, circuit_rate: u32) {
     let (group_id, now) = (find_attached_group(state, id), state.now);
     let Some(group_id) = group_id.filter(|_| group_id == state.streams[id].group_id) else {
         return;
@@ -225,7 +225,7 @@ pub fn place_transfer(state: &mut State, id: StreamId, circuit_rate: u32, is_lin
     let circuit_count = sum_over_path(state, group.path_id, |other| count_streams(other).min(1));
     // Relays give each circuit an equal rate, however many streams it has.
     if circuit_rate as usize * circuit_count >= MIN_CIRCUIT_RATE * stream_count
-        || (stream_count <= MAX_SEPARATED_STREAM_COUNT && !is_line_full)
+        || stream_count <= MAX_SEPARATED_STREAM_COUNT
         || group.kind == GroupKind::LowRate
     {
         return change_to_bulk_group(state, id, group_id);
@@ -233,10 +233,7 @@ pub fn place_transfer(state: &mut State, id: StreamId, circuit_rate: u32, is_lin
     let moved_count = sum_over_path(state, group.path_id, |other| {
         usize::from(other.kind == GroupKind::SharedBulk) * other.get_stream_count()
     });
-    if group.kind == GroupKind::General
-        && !is_line_full
-        && group.get_stream_count() > moved_count + 1
-    {
+    if group.kind == GroupKind::General && group.get_stream_count() > moved_count + 1 {
         change_group(state, id, group_id, GroupKind::SharedBulk);
     }
 }

@@ -47,10 +47,9 @@ pub fn handle_event(state: &mut State, id: StreamId, attach_count: u32, event: S
             handle_detachment(state, id, is_pinned, is_idle)
         }
         StreamEvent::SustainedBulk => placement::separate_stream(state, id, GroupKind::Bulk),
-        StreamEvent::SharedBulk {
-            circuit_rate,
-            is_line_full,
-        } => placement::place_transfer(state, id, circuit_rate, is_line_full),
+        StreamEvent::SharedBulk { circuit_rate } => {
+            placement::place_transfer(state, id, circuit_rate)
+        }
         StreamEvent::LowRate => placement::separate_stream(state, id, GroupKind::LowRate),
         StreamEvent::Interactive => route_comparison::request_comparison(state, id),
         StreamEvent::Blocked => placement::leave_congested_group(state, id),

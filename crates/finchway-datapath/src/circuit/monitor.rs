@@ -51,9 +51,6 @@ const MIN_SPARE_AGE: Duration = Duration::from_secs(5);
 /// A slowdown of 300 ms justifies a route that is 100 ms longer after about a second.
 const MEAN_DELAY_TIME_CONSTANT: Duration = Duration::from_secs(2);
 
-/// On an overloaded downlink a stall is usually a long wait for the line, over which a move resends data.
-const OVERLOAD_STALL_DELAY: Duration = Duration::from_millis(750);
-
 const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -93,7 +90,6 @@ pub(crate) struct Monitor {
     mean_delay: MovingAverage,
     latest_delay: Duration,
     reported_health: CircuitHealth,
-    stalled_at: Option<Instant>,
     min_round_trip: Duration,
     reported_round_trip: Duration,
     /// A relay has reported an overdue heartbeat, and no receipt has arrived since.
@@ -139,7 +135,6 @@ impl Monitor {
             mean_delay: MovingAverage::new(0.0, MEAN_DELAY_TIME_CONSTANT, now),
             latest_delay: Duration::ZERO,
             reported_health: CircuitHealth::Responsive,
-            stalled_at: None,
             min_round_trip: Duration::MAX,
             reported_round_trip: Duration::MAX,
             is_suspect: false,
@@ -440,12 +435,6 @@ impl Monitor {
         })
     }
 
-    /// Returns whether the circuit has a stall that is too short to report while the downlink `is_overloaded`.
-    pub fn defer_stall(&mut self, is_overloaded: bool, now: Instant) -> bool {
-        self.stalled_at = (self.prober.is_stalled()).then(|| self.stalled_at.unwrap_or(now));
-        is_overloaded && (self.stalled_at).is_some_and(|time| now - time < OVERLOAD_STALL_DELAY)
-    }
-
     pub fn take_health_change(&mut self, now: Instant) -> Option<CircuitHealth> {
         let health = match (self.prober.is_stalled(), self.slowdown.is_slow()) {
             (true, _) if self.needs_verified_standby(now) => CircuitHealth::Overdue,
@@ -596,16 +585,6 @@ mod tests {
             monitor.handle_timeout(now);
             assert_eq!(monitor.take_health_change(now), expected);
         }
-    }
-
-    #[test]
-    fn overloaded_downlink_only_delays_a_stall() {
-        let now = Instant::now();
-        let mut monitor = Monitor::new(true, now);
-        assert!(!monitor.defer_stall(true, now));
-        monitor.prober.declare_stall(now);
-        assert!(monitor.defer_stall(true, now) && !monitor.defer_stall(false, now));
-        assert!(!monitor.defer_stall(true, now + OVERLOAD_STALL_DELAY));
     }
 
     #[test]

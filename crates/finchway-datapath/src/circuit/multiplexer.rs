@@ -28,7 +28,6 @@ use crate::{
         monitor::Monitor,
         send_queue::SendQueue,
     },
-    ingress::Transfer,
     stream::{registry::RecentCompletions, token_scope::TokenScope},
     table::StreamKey,
 };
@@ -49,12 +48,6 @@ const LINGER_DURATION: Duration = Duration::from_secs(3);
 const MAX_MESSAGE_DELAY: Duration = Duration::from_millis(150);
 /// The kernel corrects a clock's rate by up to 500 ppm.
 const CLOCK_DRIFT_DIVISOR: u32 = 2000;
-
-/// A client counts received data in a leaky bucket that drains 1 kB/s and holds 16 kB. The circuit
-/// carries a download while it holds over 8 kB.
-const DRAIN_TIME_PER_BYTE: Duration = Duration::from_millis(1);
-const MAX_DRAIN_TIME: Duration = Duration::from_secs(16);
-const MIN_DOWNLOAD_DRAIN_TIME: Duration = Duration::from_secs(8);
 
 /// What has followed the open of a stream that is still on its way to this circuit.
 #[derive(Default)]
@@ -143,12 +136,6 @@ pub(crate) struct Multiplexer {
     last_stream_cell_at: Instant,
     /// How long the circuit was blocked before its latest grant, if it has had one.
     pub last_credit_wait: Option<Duration>,
-    /// The value of the latest [`Message::DownlinkOverload`], which a client sends and a far end obeys.
-    pub is_client_overloaded: bool,
-    /// Used by a client only.
-    pub download: Transfer,
-    /// When a client's bucket of received data is empty. See [`DRAIN_TIME_PER_BYTE`].
-    input_drained_at: Instant,
     pub token_scope: TokenScope,
     /// Present at a client if a later hop is smaller than the guard.
     pub low_rate_load: Option<Box<CircuitLoad>>,
@@ -186,9 +173,6 @@ impl Multiplexer {
             last_used_at: now,
             last_stream_cell_at: now,
             last_credit_wait: None,
-            is_client_overloaded: false,
-            download: Transfer::default(),
-            input_drained_at: now,
             token_scope: TokenScope::default(),
             low_rate_load: None,
             far_end_keys: None,
@@ -433,39 +417,6 @@ impl Multiplexer {
         }
     }
 
-    /// Counts `byte_count` bytes of stream data that a client has received.
-    pub fn record_input_data(&mut self, byte_count: usize, now: Instant) {
-        let drained_at = self.input_drained_at.max(now) + DRAIN_TIME_PER_BYTE * byte_count as u32;
-        self.input_drained_at = drained_at.min(now + MAX_DRAIN_TIME);
-    }
-
-    /// Tells the far end of a change in whether the downlink `is_overloaded`. Only a circuit's first
-    /// request and a download carry that, because simultaneous changes could link the client's sessions.
-    /// A far end can declare any demand, so the client also measures the download. It can also cause
-    /// acknowledgements, so `has_request` must be true only for a stream with an open or data to send.
-    pub fn report_overload(
-        &mut self,
-        is_overloaded: bool,
-        has_request: impl FnMut(StreamKey) -> bool,
-        writer: &mut PayloadWriter<'_>,
-        now: Instant,
-    ) {
-        let is_first_request = self.monitor.prober.get_sent_data_bytes() == 0
-            && self.send_queue.iter().any(has_request);
-        let is_downloading = self.monitor.prober.is_receiving_bulk()
-            && self.input_drained_at - now > MIN_DOWNLOAD_DRAIN_TIME;
-        if is_overloaded != self.is_client_overloaded
-            && (is_first_request || is_downloading)
-            && writer.append_message(&Message::DownlinkOverload(is_overloaded))
-        {
-            self.is_client_overloaded = is_overloaded;
-        }
-    }
-
-    pub fn has_overloaded_peer(&self) -> bool {
-        !self.is_client && self.is_client_overloaded
-    }
-
     pub fn mark_released(&mut self) {
         self.is_released = true;
     }
@@ -514,56 +465,7 @@ impl Multiplexer {
 
 #[cfg(test)]
 mod tests {
-    use finchway_protocol::message::CellContent;
-
     use super::*;
-
-    /// Receives `byte_count` bytes that are declared backlogged, and returns the reported overload.
-    fn receive_and_report(
-        multiplexer: &mut Multiplexer,
-        byte_count: usize,
-        is_overloaded: bool,
-        now: Instant,
-    ) -> bool {
-        let content = CellContent {
-            data_length: byte_count,
-            data_message_count: 1,
-            ..CellContent::default()
-        };
-        multiplexer.record_input_data(byte_count, now);
-        multiplexer.monitor.record_cell(content, true, now);
-        assert!(multiplexer.monitor.prober.is_receiving_bulk());
-        multiplexer.report_overload(
-            is_overloaded,
-            |_| false,
-            &mut PayloadWriter::new(&mut [0; 64]),
-            now,
-        );
-        multiplexer.is_client_overloaded
-    }
-
-    #[test]
-    fn overload_is_reported_only_during_a_measured_download() {
-        let start_time = Instant::now();
-        let get_time = |seconds| start_time + Duration::from_secs(seconds);
-        let multiplexer = &mut Multiplexer::new(true, start_time);
-        for second in 0..100 {
-            assert!(!receive_and_report(
-                multiplexer,
-                900,
-                true,
-                get_time(second)
-            ));
-        }
-        assert!(receive_and_report(
-            multiplexer,
-            1 << 20,
-            true,
-            get_time(100)
-        ));
-        // An earlier download permits no report 8 s after its end.
-        assert!(receive_and_report(multiplexer, 1, false, get_time(109)));
-    }
 
     #[test]
     fn released_circuit_lingers_only_if_it_has_had_a_stream() {

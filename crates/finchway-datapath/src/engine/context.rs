@@ -48,6 +48,9 @@ pub(super) struct Context {
     pub history: History,
     #[cfg(any(test, feature = "testing"))]
     pub violations: Vec<finchway_protocol::ProtocolError>,
+    /// While present, records each message that a circuit's end receives.
+    #[cfg(test)]
+    pub received_messages: Option<Vec<String>>,
 }
 
 impl Context {
@@ -78,6 +81,8 @@ impl Context {
             history: History::new(settings.records_history),
             #[cfg(any(test, feature = "testing"))]
             violations: Vec::new(),
+            #[cfg(test)]
+            received_messages: None,
         }
     }
 

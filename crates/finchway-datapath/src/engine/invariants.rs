@@ -90,10 +90,15 @@ impl Engine {
         self.forwarder.collect_key_slice(0, 1)
     }
 
-    /// Makes the downlink count as full, with no rate for its transfers.
     #[cfg(test)]
-    pub(crate) fn report_full_downlink(&mut self, now: std::time::Instant) {
-        (self.context.ingress.overload).record_cell(&mut Default::default(), Some(0.0), now);
+    pub(crate) fn is_downlink_full(&self) -> bool {
+        self.context.ingress.get_saturated_rate().is_some()
+    }
+
+    /// Returns the messages that have arrived since the previous call.
+    #[cfg(test)]
+    pub(crate) fn take_received_messages(&mut self) -> Vec<String> {
+        (self.context.received_messages.replace(Vec::new())).unwrap_or_default()
     }
 
     /// Gives each circuit that ends at this engine the next scope of `get_scope`.

@@ -17,7 +17,7 @@ use super::{
 pub(super) const RATE_TIME_CONSTANT: Duration = Duration::from_millis(200);
 
 /// Every bulk flow moves within this time, so a longer pause ends a transfer.
-pub(super) const FLOW_TIMEOUT: Duration = Duration::from_secs(1);
+const FLOW_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A minimum spans one to two of these.
 const DELAY_WINDOW: Duration = Duration::from_millis(20);
@@ -26,14 +26,6 @@ const DELAY_WINDOW: Duration = Duration::from_millis(20);
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Transfer {
     counted_at: Option<Instant>,
-}
-
-impl Transfer {
-    /// Returns for how long the transfer has counted as a flow since the previous call.
-    pub(super) fn take_flow_seconds(&mut self, now: Instant) -> f64 {
-        let pause = (self.counted_at.replace(now)).map_or(FLOW_TIMEOUT, |time| now - time);
-        pause.min(FLOW_TIMEOUT).as_secs_f64()
-    }
 }
 
 #[derive(Debug)]
@@ -79,10 +71,11 @@ impl SourceMeter {
         self.low_rate_input.record_amount(-wire_bytes, now);
         self.peak_bulk_rate
             .record_sample(self.bulk_input.get_rate(now), now);
+        let pause = (transfer.counted_at.replace(now)).map_or(FLOW_TIMEOUT, |time| now - time);
         if demand == Demand::NEW_BACKLOG {
             self.transfer_started_at = now;
         }
-        let duration = transfer.take_flow_seconds(now);
+        let duration = pause.min(FLOW_TIMEOUT).as_secs_f64();
         let weight = (-f64::from(u8::from(demand)) / 1.5).exp2();
         self.flow_time.record_amount(duration, now);
         self.weighted_flow_time

@@ -40,8 +40,6 @@ pub enum StreamEvent {
     SharedBulk {
         /// In bytes per second, of all streams and both directions.
         circuit_rate: u32,
-        /// The client's own line limits the stream, as it would on any other circuit.
-        is_line_full: bool,
     },
     /// The stream is active and low-rate, and shares its circuit.
     LowRate,

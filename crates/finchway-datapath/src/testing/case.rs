@@ -121,7 +121,10 @@ impl Case {
             for side in [0, 1] {
                 let receiver = 2 * index + 1 - side;
                 if !(self.network.nodes.iter()).any(|node| node.blocks_input(receiver)) {
-                    has_moved |= wire.deliver_bytes(side, usize::MAX);
+                    let limit = (self.network.nodes.iter()).find_map(|node| {
+                        node.max_input_bytes.filter(|_| node.has_socket(receiver))
+                    });
+                    has_moved |= wire.deliver_bytes(side, limit.unwrap_or(usize::MAX));
                 }
             }
         }

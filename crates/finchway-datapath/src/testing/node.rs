@@ -20,6 +20,8 @@ pub(super) struct Node {
     pub is_paused: bool,
     /// No bytes reach the node. Its own still leave, since the wires have no congestion window.
     pub is_input_cut: bool,
+    /// The bytes that each of its sockets receives in one round.
+    pub max_input_bytes: Option<usize>,
     pub suspended_duration: Duration,
 }
 
@@ -49,14 +51,18 @@ impl Node {
             workers: workers.collect(),
             is_paused: false,
             is_input_cut: false,
+            max_input_bytes: None,
             suspended_duration: Duration::ZERO,
         }
     }
 
     /// Returns whether the node has the socket with `descriptor`, and its input is cut.
     pub fn blocks_input(&self, descriptor: usize) -> bool {
-        let has_socket = |worker: &Worker| worker.registrations.contains_key(&descriptor);
-        self.is_input_cut && self.workers.iter().any(has_socket)
+        self.is_input_cut && self.has_socket(descriptor)
+    }
+
+    pub fn has_socket(&self, descriptor: usize) -> bool {
+        (self.workers.iter()).any(|worker| worker.registrations.contains_key(&descriptor))
     }
 
     pub fn post_command(&mut self, worker: usize, command: Command) {

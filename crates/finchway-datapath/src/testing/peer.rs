@@ -264,7 +264,6 @@ fn choose_message(choices: &mut Choices<'_>) -> Message<'static> {
                 delay_micros: credit_limit as u32,
             };
         }
-        17 if offset > 0 => return Message::DownlinkOverload(offset % 2 == 1),
         17 => return Message::Protect(CircuitToken([choices.choose_size(4) as u8; 16])),
         18 => {
             return Message::MoveRequest(MoveRequest {

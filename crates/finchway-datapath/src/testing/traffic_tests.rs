@@ -22,7 +22,7 @@ fn get_application(case: &mut Case) -> &mut Application {
     case.client.streams[0].application.as_mut().unwrap()
 }
 
-fn run_rounds(case: &mut Case, round_count: usize) {
+pub(super) fn run_rounds(case: &mut Case, round_count: usize) {
     for _ in 0..round_count {
         case.run_round(usize::MAX, ROUND_DURATION);
     }
@@ -200,37 +200,6 @@ fn stop_sending_passes_a_full_bulk_window() {
         case.network.nodes[CLIENT].post_to_stream(case.client.streams[index].locator, command);
         run_rounds(&mut case, 300);
     }
-}
-
-#[test]
-fn overloaded_client_gets_small_cells_until_its_downlink_recovers() {
-    let mut case = Case::new(&mut Choices(&[]));
-    let uplink = case.network.nodes[EXIT].shared.get_uplink();
-    uplink.set_bandwidth_rate(Some(100_000), case.network.now);
-    (case.client).open_stream(&mut case.network, EXIT, (1, 1 << 22));
-    run_rounds(&mut case, 500);
-    let payload_shares = [true, false].map(|is_overloaded| {
-        let [before, after] = [5, 2].map(|seconds| {
-            for _ in 0..seconds {
-                if is_overloaded {
-                    let engine = &mut case.network.nodes[CLIENT].workers[0].engine;
-                    engine.report_full_downlink(case.network.now);
-                }
-                run_rounds(&mut case, 1000);
-            }
-            let statistics = case.network.nodes[EXIT].shared.sum_statistics();
-            (
-                get_application(&mut case).read_bytes,
-                statistics.relayed_bytes,
-            )
-        });
-        (after.0 - before.0) as f64 / (after.1 - before.1) as f64
-    });
-    // A small cell has 464 bytes of payload, and a large one 2,000.
-    assert!(
-        payload_shares[0] < 0.92 && payload_shares[1] > 0.95,
-        "{payload_shares:?}"
-    );
 }
 
 #[test]

@@ -313,7 +313,6 @@ fn failover_messages_match_their_vectors() {
         }),
         "06 cd*16 01 ac02 0a",
     );
-    check_message(Message::DownlinkOverload(true), "07 01");
 }
 
 #[test]

@@ -143,17 +143,12 @@ fn place_crowd(stream_count: usize, event: StreamEvent) -> (Vec<usize>, usize) {
 
 #[test]
 fn transfers_get_their_own_circuits_only_if_those_add_to_their_rate() {
-    for (stream_count, circuit_rate, is_line_full, expected) in [
-        (40, 5_000_000, true, (vec![1; 40], 2)),
-        (8, 20_000, false, (vec![1; 8], 2)),
-        (8, 20_000, true, (vec![8], 1)),
-        (40, 180_000, true, (vec![40], 1)),
-        (40, 180_000, false, (vec![20, 20], 2)),
+    for (stream_count, circuit_rate, expected) in [
+        (40, 5_000_000, (vec![1; 40], 2)),
+        (8, 20_000, (vec![1; 8], 2)),
+        (40, 180_000, (vec![20, 20], 2)),
     ] {
-        let event = StreamEvent::SharedBulk {
-            circuit_rate,
-            is_line_full,
-        };
+        let event = StreamEvent::SharedBulk { circuit_rate };
         assert_eq!(place_crowd(stream_count, event), expected, "{event:?}");
     }
 }

@@ -3,8 +3,7 @@
 use std::time::{Duration, Instant};
 
 use finchway_protocol::{
-    ProtocolError, cell::CellSize, extension::Extension, frame::Demand, message::PayloadWriter,
-    stream::MIN_READ_BYTES,
+    ProtocolError, cell::CellSize, frame::Demand, message::PayloadWriter, stream::MIN_READ_BYTES,
 };
 use finchway_scheduler::priority::{Backlog, Source};
 
@@ -113,10 +112,6 @@ impl Sessions {
                 .then(|| StreamEvent::SharedBulk {
                     circuit_rate: multiplexer.send_queue.get_rate(now) as u32
                         + channel.window.get_drain_rate() as u32,
-                    is_line_full: match stream.sender.get_unsent_bytes() {
-                        0 => context.ingress.overload.is_saturated(now),
-                        _ => channel.get_backlog() == Backlog::Ready,
-                    },
                 }),
             event => event,
         };
@@ -137,24 +132,10 @@ impl Sessions {
         let channel = &forwarder[key];
         let mut writer = PayloadWriter::new(&mut cell[..channel.onion.get_payload_size(size)]);
         let demand = context.scheduler.get_demand(channel.flow, context.now);
-        let extensions = channel.onion.get_extensions();
         let multiplexer = forwarder.get_multiplexer(key)?;
         let is_client = multiplexer.is_client();
         multiplexer.last_used_at = context.now;
         multiplexer.start_cell(&mut writer, context.now);
-        if is_client && extensions.contains(Extension::DownlinkOverload) {
-            multiplexer.report_overload(
-                context.ingress.overload.is_overloaded(context.now),
-                |key| {
-                    let stream = &self.streams[key];
-                    stream.get_sendable_bytes() > 0
-                        || (stream.attachment.as_ref())
-                            .is_some_and(|attachment| attachment.is_opening())
-                },
-                &mut writer,
-                context.now,
-            );
-        }
         let first_stream = multiplexer.send_queue.iter().next();
         let data_limit = (multiplexer.send_queue).compute_data_limit(size, context.now);
         // A stream that gains a message by its write, such as its reset, is queued again. Its second
@@ -208,7 +189,7 @@ impl Sessions {
         let is_path_fast = multiplexer.last_credit_wait.map_or_else(
             || !context.scheduler.is_bulk(channel.flow, context.now),
             |wait| wait <= MAX_LARGE_CELL_CREDIT_WAIT,
-        ) && !multiplexer.has_overloaded_peer();
+        );
         let is_crowded =
             queue.count_round_turns() * (SHARE_UNIT + MAX_DATA_HEADER_BYTES) > small_payload_size;
         let is_large = self.fills_large_cell(
@@ -311,14 +292,9 @@ impl Sessions {
                 stream.traffic.record_upload_backlog(unsent_bytes);
             }
             // A backlog in the kernel was counted when it arrived, and the circuit's queue may have
-            // emptied many times since. A low-rate first flight would pass an overloaded client's limit.
-            let is_first_flight =
-                previous_offset < BURST_BYTES as u64 && unsent_bytes > MAX_SMALL_ANSWER_BYTES;
+            // emptied many times since.
             if let (Some(connection), Some(attachment)) = (&stream.connection, &stream.attachment)
-                && (connection.input.get_pending_bytes() > BURST_BYTES
-                    || (is_first_flight
-                        && (forwarder.get_multiplexer(attachment.channel))
-                            .is_some_and(|end| end.has_overloaded_peer())))
+                && connection.input.get_pending_bytes() > BURST_BYTES
             {
                 context
                     .scheduler

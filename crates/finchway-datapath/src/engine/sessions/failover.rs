@@ -238,12 +238,9 @@ impl Sessions {
         let Some(monitor) = forwarder.get_monitor(key) else {
             return;
         };
-        let is_deferred = monitor.defer_stall(context.ingress.overload.is_overloaded(now), now);
         let (has_messages, health, round_trip, time) = (
             monitor.has_messages(),
-            (!is_deferred)
-                .then(|| monitor.take_health_change(now))
-                .flatten(),
+            monitor.take_health_change(now),
             monitor.take_round_trip_change(),
             monitor.arm_timer(),
         );

@@ -75,6 +75,10 @@ impl Sessions {
             if let Some(extension) = message.get_extension() {
                 forwarder[key].onion.get_extensions().require(extension)?;
             }
+            #[cfg(test)]
+            if let Some(messages) = &mut context.received_messages {
+                messages.push(format!("{message:?}"));
+            }
             match message {
                 Message::Stream(id, StreamMessage::Data(data)) => {
                     // The sender's buffer may split a stream's share into two messages.
@@ -109,10 +113,6 @@ impl Sessions {
                     "a cell that its content does not need",
                 ));
             }
-            if content.has_data() && (is_large || demand != Demand::Low) {
-                (context.ingress).record_download(&mut multiplexer.download, context.now);
-            }
-            multiplexer.record_input_data(content.data_length, context.now);
             multiplexer.input_filter.check_cell(
                 content,
                 context.now + context.suspended_duration - multiplexer.requested_at,
@@ -214,9 +214,6 @@ impl Sessions {
             Message::Protect(token) if !is_client => {
                 let token = CircuitToken(multiplexer.token_scope.convert_token(token.0));
                 self.handle_protect(key, token, forwarder, context)
-            }
-            Message::DownlinkOverload(is_overloaded) if !is_client => {
-                multiplexer.is_client_overloaded = is_overloaded
             }
             Message::MoveRequest(request) if is_client => {
                 self.handle_move_request(key, request, forwarder, context)
