@@ -53,6 +53,9 @@ pub enum CircuitUpdate {
     StreamRequested {
         token: StreamToken,
         target: Target,
+        /// The streams and requests before this one left memory for it. The node's load cannot show
+        /// that later, because it also counts the requests that have followed.
+        has_memory: bool,
     },
     /// The hop at `position` is about to shut down, or has no slot for the standby.
     Draining {

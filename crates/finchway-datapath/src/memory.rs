@@ -381,6 +381,17 @@ impl MemoryAccount {
             .min(self.totals.limit / 100 * MAX_ELASTIC_PERCENT);
     }
 
+    /// Returns whether a stream fits beside this worker's `stream_count`, including those that have
+    /// opened since the latest synchronization.
+    pub fn admits_stream(&self, stream_count: usize) -> bool {
+        let (mut totals, published) = (self.totals, &self.published);
+        let new_count = stream_count.saturating_sub(published.stream_count);
+        totals.stream_count += new_count;
+        totals.state += new_count * STREAM_STATE_BYTES as usize;
+        totals.minimum += self.own.minimum.saturating_sub(published.minimum);
+        totals.admits_stream()
+    }
+
     /// Lets nothing grow until the next [`Self::synchronize_with`].
     pub fn suspend_growth(&mut self) {
         (self.totals.total_limit, self.elastic_limit) = (0, 0);

@@ -18,7 +18,7 @@ use finchway_protocol::{
     reason::{RefusalReason, ResetReason},
 };
 use finchway_transport::{
-    DataPath,
+    DataPath, PendingStream,
     listener::{count_reserved_descriptors, read_descriptor_limit},
 };
 use parking_lot::Mutex;
@@ -213,13 +213,21 @@ impl Admission {
             .is_ok()
     }
 
-    pub fn admit_stream(&self, circuit: Holder) -> Result<StreamLeases, StreamRefusal> {
-        self.admit_stream_of_class(RequestClass::Stream, circuit)
+    pub fn admit_stream(
+        &self,
+        circuit: Holder,
+        stream: &PendingStream,
+    ) -> Result<StreamLeases, StreamRefusal> {
+        self.admit_stream_of_class(RequestClass::Stream, circuit, stream)
     }
 
     /// Admits the stream of a datagram flow, which then also needs [`Self::acquire_flow_slot`].
-    pub fn admit_flow(&self, circuit: Holder) -> Result<StreamLeases, StreamRefusal> {
-        self.admit_stream_of_class(RequestClass::Flow, circuit)
+    pub fn admit_flow(
+        &self,
+        circuit: Holder,
+        stream: &PendingStream,
+    ) -> Result<StreamLeases, StreamRefusal> {
+        self.admit_stream_of_class(RequestClass::Flow, circuit, stream)
     }
 
     pub fn acquire_flow_slot(&self, circuit: Holder) -> Option<FlowSlot> {
@@ -231,6 +239,7 @@ impl Admission {
         &self,
         class: RequestClass,
         circuit: Holder,
+        stream: &PendingStream,
     ) -> Result<StreamLeases, StreamRefusal> {
         let create_leases = |ledger: &Ledger| {
             let create_lease = |pool: &Pool| pool.create_lease(Some(circuit), UNIT_WEIGHT);
@@ -239,7 +248,7 @@ impl Admission {
                 connecting: [&ledger.descriptors, &ledger.connecting_streams].map(create_lease),
             }
         };
-        let result = self.admit_request(class, Some(circuit), create_leases);
+        let result = self.decide_request(class, Some(circuit), stream.has_memory, create_leases);
         result.map_err(|Refusal { reason, scope }| {
             self.data_path.count_refusal(reason);
             let answer = match scope {
@@ -401,10 +410,22 @@ impl Admission {
         requester: Option<Holder>,
         create_leases: impl FnOnce(&Ledger) -> T,
     ) -> Result<T, Refusal> {
+        self.decide_request(class, requester, false, create_leases)
+    }
+
+    /// As [`Self::admit_request`]. `has_memory` is [`PendingStream::has_memory`].
+    fn decide_request<T>(
+        &self,
+        class: RequestClass,
+        requester: Option<Holder>,
+        has_memory: bool,
+        create_leases: impl FnOnce(&Ledger) -> T,
+    ) -> Result<T, Refusal> {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
         let mut eviction_count = 0;
         let (capacity, usage, decision) = loop {
-            let (capacity, usage) = self.take_snapshot(state, requester, now);
+            let (capacity, mut usage) = self.take_snapshot(state, requester, now);
+            usage.load.lacks_stream_memory &= !has_memory;
             let decision = policy::decide_admission(&capacity, &usage, class);
             if !(decision.is_err_and(|refusal| class.may_evict_flow(refusal.reason))
                 && eviction_count < MAX_EVICTIONS_PER_REQUEST

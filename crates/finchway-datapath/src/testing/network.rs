@@ -296,7 +296,7 @@ impl Network {
                 circuit,
                 CircuitCommand::Close(TeardownReason::ProtocolViolation),
             ),
-            (None, CircuitUpdate::StreamRequested { token, target }) => {
+            (None, CircuitUpdate::StreamRequested { token, target, .. }) => {
                 return self.connect_stream(node, token, &target);
             }
             (None, _) => return,

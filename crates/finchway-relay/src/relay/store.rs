@@ -267,7 +267,7 @@ impl RelayState {
             (Some(key), UPLOAD_PORT) => (key, true),
             _ => return stream.reject(ResetReason::NotPermitted),
         };
-        let leases = match self.server.admission.admit_stream(circuit) {
+        let leases = match self.server.admission.admit_stream(circuit, &stream) {
             Ok(leases) => leases,
             Err(refusal) => return stream.reject(refusal.answer),
         };

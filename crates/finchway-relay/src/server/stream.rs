@@ -119,8 +119,8 @@ pub fn open_stream(
     }
     server.check_descriptors();
     let result = match stream.target.kind {
-        TargetKind::Datagram => server.admission.admit_flow(circuit),
-        _ => server.admission.admit_stream(circuit),
+        TargetKind::Datagram => server.admission.admit_flow(circuit, &stream),
+        _ => server.admission.admit_stream(circuit, &stream),
     };
     if result.is_err() && server.admission.is_uplink_scarce_for_streams() {
         server.uplink_exhausted.notify_waiters();

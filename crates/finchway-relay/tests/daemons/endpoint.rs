@@ -7,7 +7,7 @@ use finchway_protocol::{
     frame::{CircuitId, CircuitPurpose, CreateRequest, Frame},
     handshake::{AUTHENTICATION_CONTEXT, Initiator, OnionPublicKey},
     identity::IdentityKey,
-    message::{ControlMessage, HopAddress},
+    message::{ControlMessage, HopAddress, Target},
     reason::{ExtendFailure, RefusalReason, ResetReason},
 };
 use finchway_relay::{AuthorizedClients, DEFAULT_SHUTDOWN_TIMEOUT, Endpoint, EndpointSettings};
@@ -19,7 +19,7 @@ use finchway_transport::{
     tcp_socket::connect_node,
     tls::{Connector, Service, TlsStream},
 };
-use futures_util::future::select_all;
+use futures_util::future::{join_all, select_all};
 use prometheus_client::registry::Registry;
 use tokio::{
     io::copy_bidirectional,
@@ -659,6 +659,28 @@ async fn request_circuit_over(stream: TlsStream, endpoint: &RelayRecord) -> Fram
 }
 
 /// Both steps must end before the connects time out, after 20 s.
+#[tokio::test]
+async fn later_requests_of_a_burst_take_no_memory_from_the_first() {
+    let fixture = Fixture::start().await;
+    let mut settings = fixture.settings.clone();
+    settings.data_path.max_queue_memory = 1 << 20;
+    fixture.endpoint.reload(settings).unwrap();
+    let circuit = fixture
+        .build_authenticated_circuit(&fixture.client_key)
+        .await;
+    let create_stream =
+        |_| (fixture.network.client).create_stream(Target::new("service.finch", 22));
+    let mut streams = join_all((0..120).map(create_stream)).await;
+    for stream in &mut streams {
+        stream.handle.attach_to(&circuit);
+    }
+    // The endpoint's control plane runs on this thread, so the requests wait for it together.
+    std::thread::sleep(Duration::from_millis(500));
+    let results = join_all(streams.iter_mut().map(TestStream::receive_answer)).await;
+    assert_eq!(results[0], Ok(()));
+    assert!(results.iter().any(Result::is_err));
+}
+
 #[tokio::test]
 async fn slow_connects_make_no_request_wait_and_end_with_their_streams() {
     let fixture = Fixture::start().await;

@@ -239,6 +239,8 @@ pub struct PendingStream {
     pub(crate) rejection: Option<ResetReason>,
     /// What the target's name has resolved to, if the client may learn that.
     pub resolved_address: Option<IpAddr>,
+    /// The stream fitted when it was requested, whatever later requests have added to the load.
+    pub has_memory: bool,
     pub target: Target,
 }
 

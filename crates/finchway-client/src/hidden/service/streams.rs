@@ -205,7 +205,7 @@ impl ServiceState {
             .flatten();
         let owner = successor.as_deref().unwrap_or(self);
         let result = owner.find_address(&stream, client).and_then(|address| {
-            self.check_stream_limit(node, circuit)?;
+            self.check_stream_limit(node, circuit, stream.has_memory)?;
             self.check_circuit_limit(&registration, circuit)?;
             let descriptor = acquire_descriptor().map_err(|_| ResetReason::Overloaded)?;
             registration.descriptor = Some(descriptor);
@@ -258,7 +258,7 @@ impl ServiceState {
     pub(super) fn admits_new_client(&self, node: &HiddenNode) -> bool {
         let (stream_count, limit) = (self.streams.count_streams(), self.get_circuit_limit());
         !self.stop.is_cancelled()
-            && stream_count < compute_stream_limit(node)
+            && stream_count < compute_stream_limit(node, false)
             && (stream_count < limit || self.streams.list_used_circuits().len() < limit)
     }
 
@@ -270,12 +270,13 @@ impl ServiceState {
         &self,
         node: &HiddenNode,
         circuit: &CircuitShare,
+        has_memory: bool,
     ) -> Result<(), ResetReason> {
         // A circuit to a public service gets only as many streams as stay free for others.
         let earlier_count = Arc::strong_count(circuit) - 2;
         let reserved_count =
             usize::from(self.authorized_clients.borrow().is_none()) * earlier_count;
-        if self.streams.count_streams() + reserved_count <= compute_stream_limit(node) {
+        if self.streams.count_streams() + reserved_count <= compute_stream_limit(node, has_memory) {
             Ok(())
         } else if self.streams.close_expendable_stream(reserved_count) {
             Err(ResetReason::Busy)
@@ -299,10 +300,11 @@ impl ServiceState {
     }
 }
 
-/// Returns how many streams each of the node's services may have.
-fn compute_stream_limit(node: &HiddenNode) -> usize {
+/// Returns how many streams each of the node's services may have. `has_memory` is
+/// [`PendingStream::has_memory`].
+fn compute_stream_limit(node: &HiddenNode, has_memory: bool) -> usize {
     let load = node.shared.data_path.get_load();
-    if load.lacks_stream_memory {
+    if load.lacks_stream_memory && !has_memory {
         return 0;
     }
     let service_count = node.services.lock().len().max(1);

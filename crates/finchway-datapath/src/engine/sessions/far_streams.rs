@@ -127,6 +127,7 @@ impl Sessions {
         context: &mut Context,
     ) -> Result<(), ProtocolError> {
         let request = &open.request;
+        let has_memory = context.memory.admits_stream(self.len());
         let mut far_end = FarEnd::new(request.epoch);
         far_end.token_scope = scope;
         let mut stream = StreamState::new(request.token, Side::Far(far_end), context.now);
@@ -154,6 +155,7 @@ impl Sessions {
             CircuitUpdate::StreamRequested {
                 token: request.token,
                 target,
+                has_memory,
             },
         );
         Ok(())

@@ -65,6 +65,11 @@ impl TestClient {
         circuit: &Circuit,
         target: Target,
     ) -> Result<TestStream, ResetReason> {
+        let mut stream = self.create_stream(target).await;
+        stream.attach_to(circuit).await.map(|()| stream)
+    }
+
+    pub async fn create_stream(&self, target: Target) -> TestStream {
         let listener = TcpListener::bind(LOOPBACK).await.unwrap();
         let application = TcpStream::connect(listener.local_addr().unwrap())
             .await
@@ -74,17 +79,20 @@ impl TestClient {
             .0
             .create_stream(socket, target, Vec::new(), Vec::new())
             .unwrap();
-        let mut stream = TestStream {
+        TestStream {
             handle,
             application,
-        };
-        stream.attach_to(circuit).await.map(|()| stream)
+        }
     }
 }
 
 impl TestStream {
     pub async fn attach_to(&mut self, circuit: &Circuit) -> Result<(), ResetReason> {
         self.handle.attach_to(circuit);
+        self.receive_answer().await
+    }
+
+    pub async fn receive_answer(&mut self) -> Result<(), ResetReason> {
         let event = loop {
             match run_with_timeout(self.handle.receive_event()).await {
                 // These precede the answer if the circuit has a queue.
