@@ -56,6 +56,9 @@ const TRANSFER_DIVISOR: usize = 8;
 /// from the 64 MiB that a process may need beyond its limit, so that it costs no stream.
 const MIN_TRANSFER_BYTES: usize = 16 << 20;
 
+/// The part of a stream's minimum windows that is in the process. The rest is in the kernel.
+const MAX_PROCESS_PERCENT: usize = 35;
+
 /// One window or buffer grows by at most this part of what is free.
 const GROWTH_DIVISOR: usize = 4;
 
@@ -135,6 +138,8 @@ pub(crate) enum MemoryPressure {
 pub(crate) struct MemoryBudget {
     limit: AtomicUsize,
     total_limit: AtomicUsize,
+    /// The kernel drops segments that exceed this in all TCP sockets.
+    max_tcp_bytes: AtomicUsize,
     /// A higher `limit` from before a reload, until the buffers that it has allowed have drained.
     previous_limit: AtomicUsize,
     tcp_limit: AtomicUsize,
@@ -153,7 +158,7 @@ impl MemoryBudget {
     pub fn new(limit: u64) -> Self {
         let budget = Self::default();
         budget.set_limit(limit);
-        budget.set_total_limit(u64::MAX);
+        budget.set_total_limit(u64::MAX, u64::MAX);
         budget.set_tcp_limit(u64::MAX, false);
         budget
     }
@@ -179,17 +184,20 @@ impl MemoryBudget {
         self.set_limit(limit);
     }
 
-    pub fn set_total_limit(&self, total_limit: u64) {
+    pub fn set_total_limit(&self, total_limit: u64, max_tcp_bytes: u64) {
+        (self.max_tcp_bytes).store(max_tcp_bytes.try_into().unwrap_or(usize::MAX), Relaxed);
         self.total_limit
             .store(total_limit.try_into().unwrap_or(usize::MAX), Relaxed);
     }
 
     pub fn read_totals(&self) -> MemoryTotals {
+        let minimum = self.minimum.load(Relaxed);
+        let process_bytes = minimum / 100 * MAX_PROCESS_PERCENT;
         MemoryTotals {
             limit: self.limit.load(Relaxed),
             total_limit: self.total_limit.load(Relaxed),
             previous_limit: self.previous_limit.load(Relaxed),
-            minimum: self.minimum.load(Relaxed),
+            minimum: minimum.min(process_bytes.saturating_add(self.max_tcp_bytes.load(Relaxed))),
             tcp_limit: self.tcp_limit.load(Relaxed),
             has_tcp_pressure: self.has_tcp_pressure.load(Relaxed),
             used: self.used.load(Relaxed),
@@ -629,7 +637,7 @@ mod tests {
     fn minimum_windows_end_admission_while_transfers_can_still_grow() {
         for minimum in [61 << 20, 200 << 20] {
             let (budget, mut account) = (MemoryBudget::new(32 << 20), MemoryAccount::default());
-            budget.set_total_limit(64 << 20);
+            budget.set_total_limit(64 << 20, u64::MAX);
             let charge = Charge {
                 minimum,
                 ..Charge::default()
@@ -638,6 +646,22 @@ mod tests {
             account.synchronize_with(&budget, 0, 0);
             assert!(account.get_spare_bytes() > 2 << 20);
             assert!(!budget.read_totals().admits_stream());
+        }
+    }
+
+    /// The total is the default of a host with 4 GiB, and each stream reserves 131 KiB.
+    #[test]
+    fn minimum_windows_reserve_no_more_of_the_kernel_than_it_can_hold() {
+        for (max_tcp_bytes, expected_admission) in [(512 << 20, true), (4 << 30, false)] {
+            let (budget, mut account) = (MemoryBudget::new(512 << 20), MemoryAccount::default());
+            budget.set_total_limit(2592 << 20, max_tcp_bytes);
+            let charge = Charge {
+                minimum: 30_000 * (131 << 10),
+                ..Charge::default()
+            };
+            account.replace_charge(&mut Charge::default(), charge);
+            account.synchronize_with(&budget, 240 << 20, 30_000);
+            assert_eq!(budget.read_totals().admits_stream(), expected_admission);
         }
     }
 

@@ -141,8 +141,9 @@ impl Shared {
     }
 
     /// Sets the memory for all that `max_queue_memory` covers, and for every stream's minimum windows.
-    pub fn set_total_memory_limit(&self, byte_count: u64) {
-        self.memory.set_total_limit(byte_count);
+    /// The kernel holds at most `max_tcp_bytes` of those.
+    pub fn set_total_memory_limit(&self, byte_count: u64, max_tcp_bytes: u64) {
+        self.memory.set_total_limit(byte_count, max_tcp_bytes);
     }
 
     /// Returns the bytes that are in the kernel's buffers of streams, or may go there.

@@ -1,13 +1,17 @@
-//! The default of `max_queue_memory` and the memory for streams' minimum windows, which must fit the RAM and the process's cgroup.
+//! The default of `max_queue_memory`, which must fit the RAM and the process's cgroup, and the limits that follow from the key.
 
 use std::path::PathBuf;
 
-use crate::cgroup::{list_cgroup_directories, read_numbers};
+use crate::{cgroup::{list_cgroup_directories, read_numbers}, tcp_memory::read_hard_limit};
 
 /// The limits of cgroup v2, and that of v1.
 const LIMIT_FILE_NAMES: [&str; 3] = ["memory.max", "memory.high", "memory.limit_in_bytes"];
 
-const MAX_DEFAULT_BYTES: u64 = 512 << 20;
+/// With the default, queues and buffers take at most this. The rest is for streams' minimum windows.
+const MAX_DEFAULT_QUEUE_BYTES: u64 = 512 << 20;
+
+/// The minimum windows of all the streams whose state fits [`MAX_DEFAULT_QUEUE_BYTES`].
+const MAX_DEFAULT_BYTES: u64 = 8 << 30;
 
 /// In eighths of the available memory. An upgrade copies the buffers, and the rest covers the program, the
 /// allocator's overhead, the kernel's buffers of links, and [`MAX_ALLOWANCE_BYTES`].
@@ -17,29 +21,35 @@ const DEFAULT_EIGHTHS: u64 = 3;
 /// memory if that is less.
 const MAX_ALLOWANCE_BYTES: u64 = 32 << 20;
 
+/// What the data path applies for one value of `max_queue_memory`, in bytes.
+#[derive(Debug)]
+pub(crate) struct MemoryLimits {
+    pub queue_bytes: u64,
+    /// Covers `queue_bytes` and every stream's minimum windows.
+    pub total_bytes: u64,
+    /// The most that the kernel holds in all TCP sockets.
+    pub tcp_bytes: u64,
+}
+
 pub(crate) fn compute_default_queue_memory() -> u64 {
     scale_to_default(read_available_bytes())
 }
 
-/// Returns the memory for all that `max_queue_memory` covers, and for every stream's minimum windows.
-pub(crate) fn compute_total_limit(max_queue_memory: u64) -> u64 {
-    scale_to_total_limit(max_queue_memory, read_ram_bytes(), read_cgroup_limit())
+pub(crate) fn compute_memory_limits(max_queue_memory: u64) -> MemoryLimits {
+    // A container cannot read `tcp_mem`, whose default is a tenth of the RAM.
+    let tcp_bytes = read_hard_limit().unwrap_or(read_ram_bytes() / 8);
+    scale_to_limits(max_queue_memory, read_available_bytes(), tcp_bytes)
 }
 
-/// The minimum windows of 30,000 streams take eight times [`MAX_DEFAULT_BYTES`]. So they may have what the
-/// host has room for, unless a `max_queue_memory` below the default shows that other programs need that.
-///
-/// A third of them is in the process, and an upgrade copies that. The rest is in the kernel, where
-/// `tcp_mem` keeps it to a tenth of the RAM, but not within a cgroup's limit.
-fn scale_to_total_limit(max_queue_memory: u64, ram_bytes: u64, cgroup_limit: u64) -> u64 {
-    let available_bytes = ram_bytes.min(cgroup_limit);
-    let default_bytes = scale_to_default(available_bytes);
-    let surplus_bytes = cgroup_limit.saturating_sub(MAX_DEFAULT_BYTES / DEFAULT_EIGHTHS * 8);
-    let host_bytes = match max_queue_memory < default_bytes {
-        true => 0,
-        false => (default_bytes + surplus_bytes / 4 * 3).min(ram_bytes / 8 * 9),
-    };
-    (max_queue_memory.max(host_bytes)).saturating_add(MAX_ALLOWANCE_BYTES.min(available_bytes / 8))
+fn scale_to_limits(max_queue_memory: u64, available_bytes: u64, tcp_bytes: u64) -> MemoryLimits {
+    MemoryLimits {
+        queue_bytes: match max_queue_memory == scale_to_default(available_bytes) {
+            true => max_queue_memory.min(MAX_DEFAULT_QUEUE_BYTES),
+            false => max_queue_memory,
+        },
+        total_bytes: max_queue_memory.saturating_add(MAX_ALLOWANCE_BYTES.min(available_bytes / 8)),
+        tcp_bytes,
+    }
 }
 
 /// Warns if the kernel would kill the process before it has reached `max_queue_memory`.
@@ -68,8 +78,12 @@ fn read_cgroup_limit() -> u64 {
     read_lowest_limit(&list_cgroup_directories("memory")).unwrap_or(u64::MAX)
 }
 
+/// An upgrade copies only the third of the minimum windows that is in the process. So they may have
+/// three quarters of the memory that queues and buffers leave.
 fn scale_to_default(available_bytes: u64) -> u64 {
-    let mebibytes = (available_bytes / 8 * DEFAULT_EIGHTHS) >> 20;
+    let queue_bytes = (available_bytes / 8 * DEFAULT_EIGHTHS).min(MAX_DEFAULT_QUEUE_BYTES);
+    let surplus_bytes = available_bytes.saturating_sub(MAX_DEFAULT_QUEUE_BYTES / DEFAULT_EIGHTHS * 8);
+    let mebibytes = (queue_bytes + surplus_bytes / 4 * 3) >> 20;
     (mebibytes.max(1) << 20).min(MAX_DEFAULT_BYTES)
 }
 
@@ -87,38 +101,35 @@ mod tests {
     use super::*;
 
     #[test]
-    fn minimum_windows_exceed_a_limit_by_more_than_32_mib_only_on_a_host_with_room() {
-        for (limit_mib, ram_mib, cgroup_mib, expected_mib) in [
-            (32, 64_000, 1 << 40, 64),
-            (48, 64_000, 128, 64),
-            (96, 64_000, 256, 128),
-            (384, 64_000, 1024, 416),
-            (512, 64_000, 4096, 2592),
-            (512, 4096, 1 << 40, 4640),
-            (4096, 64_000, 5000, 4128),
+    fn minimum_windows_exceed_no_limit_by_more_than_32_mib() {
+        for (limit_mib, available_mib, expected_mib) in [
+            (32, 64_000, [32, 64]),
+            (48, 128, [48, 64]),
+            (96, 256, [96, 128]),
+            (384, 1024, [384, 416]),
+            (512, 4096, [512, 544]),
+            (512, 64_000, [512, 544]),
+            (4096, 5000, [4096, 4128]),
         ] {
-            let total_limit =
-                scale_to_total_limit(limit_mib << 20, ram_mib << 20, cgroup_mib << 20);
-            assert_eq!(total_limit >> 20, expected_mib, "limit_mib {limit_mib}");
+            let limits = scale_to_limits(limit_mib << 20, available_mib << 20, 0);
+            let actual_mib = [limits.queue_bytes >> 20, limits.total_bytes >> 20];
+            assert_eq!(actual_mib, expected_mib, "limit_mib {limit_mib}");
         }
     }
 
-    /// 30,000 streams have 1 GB of credit and windows that cannot be taken back.
     #[test]
-    #[should_panic(expected = "exceeds the limit")]
     fn minimum_windows_fit_the_default_limit_on_a_large_host() {
-        let total_limit = scale_to_total_limit(MAX_DEFAULT_BYTES, 64 << 30, u64::MAX);
-        assert!(
-            total_limit <= MAX_DEFAULT_BYTES + (64 << 20),
-            "total_limit {total_limit} exceeds the limit by more than 64 MiB"
-        );
+        let default_bytes = scale_to_default(64 << 30);
+        let limits = scale_to_limits(default_bytes, 64 << 30, 0);
+        assert!(limits.total_bytes <= default_bytes + (64 << 20), "{limits:?}");
+        assert_eq!(limits.queue_bytes, MAX_DEFAULT_QUEUE_BYTES);
     }
 
     #[test]
-    fn the_default_follows_the_available_memory_up_to_512_mib() {
+    fn the_default_follows_the_available_memory_up_to_8_gib() {
         let defaults =
-            [1, 256, 1024, 1 << 20].map(|mebibytes| scale_to_default(mebibytes << 20) >> 20);
-        assert_eq!(defaults, [1, 96, 384, 512]);
+            [1, 256, 1024, 4096, 1 << 20].map(|mebibytes| scale_to_default(mebibytes << 20) >> 20);
+        assert_eq!(defaults, [1, 96, 384, 2560, 8192]);
     }
 
     #[test]

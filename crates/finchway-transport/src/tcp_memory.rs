@@ -8,6 +8,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+const THRESHOLDS_PATH: &str = "/proc/sys/net/ipv4/tcp_mem";
+
 /// While streams hold this much, the kernel is asked once per interval, and sooner when they have taken
 /// that much more.
 const SAMPLE_STEP_BYTES: u64 = 1 << 20;
@@ -66,7 +68,14 @@ impl TcpMemoryMonitor {
 
 /// In pages.
 fn read_threshold() -> Option<u64> {
-    parse_threshold(&fs::read_to_string("/proc/sys/net/ipv4/tcp_mem").ok()?)
+    parse_threshold(&fs::read_to_string(THRESHOLDS_PATH).ok()?)
+}
+
+/// Returns the bytes beyond which the kernel drops segments.
+pub(crate) fn read_hard_limit() -> Option<u64> {
+    let thresholds = fs::read_to_string(THRESHOLDS_PATH).ok()?;
+    let page_count: u64 = thresholds.split_whitespace().nth(2)?.parse().ok()?;
+    Some(page_count.saturating_mul(rustix::param::page_size() as u64))
 }
 
 pub(crate) fn parse_threshold(thresholds: &str) -> Option<u64> {

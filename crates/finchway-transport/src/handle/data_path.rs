@@ -27,7 +27,7 @@ use super::{CircuitAcceptor, Link, Stream};
 use crate::{
     LocalStream, Permit,
     handover::{InheritedStreams, PausedWorkers, RestoredStream},
-    host_memory::{check_queue_memory, compute_default_queue_memory, compute_total_limit},
+    host_memory::{check_queue_memory, compute_default_queue_memory, compute_memory_limits},
     inbox::{Inboxes, Request},
     linux_socket::LinuxSocket,
     metrics::MetricsCollector,
@@ -85,10 +85,11 @@ impl DataPath {
         let polls = (0..settings.worker_threads.max(1)).map(|_| mio::Poll::new());
         let polls = polls.collect::<io::Result<Vec<_>>>()?;
         crate::listener::reserve_worker_descriptors(polls.len());
+        let limits = compute_memory_limits(settings.max_queue_memory);
         let engine_settings = EngineSettings {
             scheduler: settings.scheduler,
             bandwidth_rate: settings.bandwidth_rate,
-            max_queue_memory: settings.max_queue_memory,
+            max_queue_memory: limits.queue_bytes,
             worker_count: polls.len(),
             is_relay: settings.is_relay,
             extensions: settings.extensions,
@@ -96,7 +97,7 @@ impl DataPath {
             seed: *generate_secret(),
         };
         let (shared, engines) = Engine::create_all(&engine_settings, Instant::now());
-        shared.set_total_memory_limit(compute_total_limit(settings.max_queue_memory));
+        shared.set_total_memory_limit(limits.total_bytes, limits.tcp_bytes);
         let inboxes = Arc::new(Inboxes::new(shared, &polls, settings.extensions)?);
         let data_path = Self(Arc::new(Workers {
             inboxes: inboxes.clone(),
@@ -288,8 +289,9 @@ impl DataPath {
         self.get_uplink()
             .set_bandwidth_rate(settings.bandwidth_rate, Instant::now());
         let shared = &self.0.inboxes.shared;
-        shared.reload_memory_limit(settings.max_queue_memory);
-        shared.set_total_memory_limit(compute_total_limit(settings.max_queue_memory));
+        let limits = compute_memory_limits(settings.max_queue_memory);
+        shared.reload_memory_limit(limits.queue_bytes);
+        shared.set_total_memory_limit(limits.total_bytes, limits.tcp_bytes);
     }
 
     /// Registers the metrics under names without the `finchway_` prefix, which `registry` adds.
