@@ -1,5 +1,7 @@
 //! Results of download, upload and churn workloads.
 
+use std::collections::HashMap;
+
 use serde::Serialize;
 
 use crate::records::WorkloadRecords;
@@ -15,6 +17,8 @@ pub struct BulkReport {
     pub jain_index: f64,
     /// The longest time for which any flow's receiver got no byte.
     pub longest_gap_ms: f64,
+    /// The same after each flow's first byte, or 0 if that is below [`crate::records::MIN_RECORDED_GAP`].
+    pub longest_later_gap_ms: f64,
     /// From each flow's start until its receiver got a byte.
     pub first_byte_ms: Distribution,
 }
@@ -44,7 +48,17 @@ impl BulkReport {
                 ))
             })
             .chain(std::iter::repeat(f64::INFINITY));
+        let first_byte_times: HashMap<_, _> = (transfers.iter())
+            .filter_map(|transfer| Some((transfer.flow_index, transfer.first_byte_time?)))
+            .collect();
+        let later_gaps = (records.gaps.iter())
+            .filter(|gap| {
+                (first_byte_times.get(&gap.flow_index))
+                    .is_some_and(|&time| time <= gap.period.start)
+            })
+            .map(|gap| gap.period.end - gap.period.start);
         Self {
+            longest_later_gap_ms: to_milliseconds(later_gaps.max().unwrap_or_default()),
             first_byte_ms: first_byte_delays.take(workload.count).collect(),
             flow_count: workload.count,
             verified_bytes: verified_bytes as u64,
