@@ -2,7 +2,10 @@
 
 use std::path::PathBuf;
 
-use crate::{cgroup::{list_cgroup_directories, read_numbers}, tcp_memory::read_hard_limit};
+use crate::{
+    cgroup::{list_cgroup_directories, read_numbers},
+    tcp_memory::read_hard_limit,
+};
 
 /// The limits of cgroup v2, and that of v1.
 const LIMIT_FILE_NAMES: [&str; 3] = ["memory.max", "memory.high", "memory.limit_in_bytes"];
@@ -82,7 +85,8 @@ fn read_cgroup_limit() -> u64 {
 /// three quarters of the memory that queues and buffers leave.
 fn scale_to_default(available_bytes: u64) -> u64 {
     let queue_bytes = (available_bytes / 8 * DEFAULT_EIGHTHS).min(MAX_DEFAULT_QUEUE_BYTES);
-    let surplus_bytes = available_bytes.saturating_sub(MAX_DEFAULT_QUEUE_BYTES / DEFAULT_EIGHTHS * 8);
+    let surplus_bytes =
+        available_bytes.saturating_sub(MAX_DEFAULT_QUEUE_BYTES / DEFAULT_EIGHTHS * 8);
     let mebibytes = (queue_bytes + surplus_bytes / 4 * 3) >> 20;
     (mebibytes.max(1) << 20).min(MAX_DEFAULT_BYTES)
 }
@@ -121,7 +125,10 @@ mod tests {
     fn minimum_windows_fit_the_default_limit_on_a_large_host() {
         let default_bytes = scale_to_default(64 << 30);
         let limits = scale_to_limits(default_bytes, 64 << 30, 0);
-        assert!(limits.total_bytes <= default_bytes + (64 << 20), "{limits:?}");
+        assert!(
+            limits.total_bytes <= default_bytes + (64 << 20),
+            "{limits:?}"
+        );
         assert_eq!(limits.queue_bytes, MAX_DEFAULT_QUEUE_BYTES);
     }
 

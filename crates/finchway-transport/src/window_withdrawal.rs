@@ -1,4 +1,4 @@
-//! Takes back the part of a receive window that an exit has advertised to a server, and restores it.
+//! Restores the receive window of a silent server, which a smaller buffer has narrowed.
 //!
 //! Linux allows that only in repair mode, which needs `CAP_NET_ADMIN`. In that mode a socket can be
 //! neither read nor written, and closes without a FIN or a reset. So the worker lends the socket to a
@@ -47,8 +47,8 @@ use crate::tcp_info::is_in_repair_mode;
 /// Where `finchway-window-helper.socket` listens.
 pub const HELPER_PATH: &str = "/run/finchway-window-helper.sock";
 
-/// A call takes about 0.1 ms. After this wait for the helper, or for earlier calls, a request is
-/// written without a withdrawal. It is the delay that P3 allows a relay to add.
+/// A call takes about 0.1 ms. After this wait for the helper, or for earlier calls, the socket returns
+/// without a restoration. It is the delay that P3 allows a relay to add.
 const CALL_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// A challenge's SYN that has not arrived after this time has been dropped.
@@ -81,12 +81,13 @@ impl WindowPrivilege {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WithdrawalStatus {
     pub privilege: WindowPrivilege,
-    /// Why the latest call has failed. No window is withdrawn until a probe succeeds.
+    /// Why the latest call has failed. No buffer is shrunk below two first flights until a probe succeeds.
     pub error: Option<String>,
+    /// Counts restorations. Its name is part of the status format.
     pub withdrawal_count: u64,
 }
 
-/// The handle of the thread that withdraws windows. That thread ends when the last clone and the last
+/// The handle of the thread that restores windows. That thread ends when the last clone and the last
 /// wrapped socket are dropped.
 #[derive(Clone, Debug)]
 pub struct WindowWithdrawer {
@@ -105,7 +106,7 @@ struct SharedState {
 }
 
 impl WindowWithdrawer {
-    /// `report_return` gets the descriptor of each socket whose withdrawal or restoration has ended.
+    /// `report_return` gets the descriptor of each socket whose restoration has ended.
     pub fn start(
         privilege: WindowPrivilege,
         report_return: impl Fn(RawFd) + Send + 'static,
@@ -129,7 +130,7 @@ impl WindowWithdrawer {
         Ok(Self { changes, state })
     }
 
-    /// Returns the engine's view of `socket`, whose window it can withdraw.
+    /// Returns the engine's view of `socket`, whose window it can restore.
     pub fn wrap_socket(&self, socket: TcpStream) -> Socket {
         LendableSocket::new(socket, self.clone())
     }
@@ -200,25 +201,21 @@ impl Caller {
 
     fn apply_change(&self, change: &WindowChange) -> io::Result<()> {
         let socket = change.get_socket();
-        if !change.is_restoration {
-            self.change_connected_window(change, None)?;
-            self.state.withdrawal_count.fetch_add(1, Ordering::Relaxed);
-            return Ok(());
-        }
         let challenger = create_challenger(SockRef::from(&socket).domain()?)?;
-        self.change_connected_window(change, Some(challenger.as_fd()))?;
+        self.change_connected_window(change, challenger.as_fd())?;
         // Behind a firewall, each wait would delay the other sockets.
         let timeout = CHALLENGE_TIMEOUT * u32::from(!self.state.has_dropped_challenge());
         let outcome = send_challenge(socket, &challenger, timeout)?;
         let is_dropped = outcome == ChallengeOutcome::Dropped;
         let was_dropped = (self.state.has_dropped_challenge).swap(is_dropped, Ordering::Relaxed);
         if is_dropped && !was_dropped {
-            tracing::warn!(
-                "servers' windows can no longer be withdrawn: {DROPPED_CHALLENGE_ERROR}"
-            );
+            tracing::warn!("servers' windows can no longer be restored: {DROPPED_CHALLENGE_ERROR}");
         }
         match outcome {
-            ChallengeOutcome::Answered => Ok(()),
+            ChallengeOutcome::Answered => {
+                self.state.withdrawal_count.fetch_add(1, Ordering::Relaxed);
+                Ok(())
+            }
             _ => Err(io::Error::other(format!(
                 "the challenge's outcome is {outcome:?}"
             ))),
@@ -229,11 +226,11 @@ impl Caller {
     fn change_connected_window(
         &self,
         change: &WindowChange,
-        challenger: Option<BorrowedFd<'_>>,
+        challenger: BorrowedFd<'_>,
     ) -> io::Result<()> {
         let socket = change.get_socket();
         let reuses_address = SockRef::from(&socket).reuse_address().unwrap_or(false);
-        let result = self.make_call(socket, change.window_bytes, challenger);
+        let result = self.make_call(socket, change.window_bytes, Some(challenger));
         // The helper has died within the call. Its successor gets this socket before any other.
         while is_in_repair_mode(socket) && self.make_call(socket, UNCHANGED_WINDOW, None).is_err() {
             self.cancel_queued_changes();
@@ -259,7 +256,7 @@ impl Caller {
                     .and_then(|call| self.wait_for_result(&call))
             }
         };
-        // Linux rejects a window that ends before an out-of-order segment. That concerns only this socket.
+        // Linux can reject the window of a socket with out-of-order segments. That concerns only this socket.
         let is_rejected = |error: &&io::Error| error.kind() == ErrorKind::InvalidInput;
         self.record_result(result.as_ref().err().filter(|error| !is_rejected(error)));
         result
@@ -290,10 +287,10 @@ impl Caller {
         let was_available = (self.state.is_available).swap(error.is_none(), Ordering::Relaxed);
         match (previous_error, error) {
             (_, Some(error)) if was_available => {
-                tracing::warn!("servers' windows can no longer be withdrawn: {error}")
+                tracing::warn!("servers' windows can no longer be restored: {error}")
             }
-            (None, Some(error)) => tracing::info!("servers' windows cannot be withdrawn: {error}"),
-            (Some(_), None) => tracing::info!("servers' windows can be withdrawn now"),
+            (None, Some(error)) => tracing::info!("servers' windows cannot be restored: {error}"),
+            (Some(_), None) => tracing::info!("servers' windows can be restored now"),
             _ => {}
         }
     }

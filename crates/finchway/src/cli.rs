@@ -70,7 +70,7 @@ pub enum Command {
     Directory(ConfigArgument),
     /// Terminate streams beside a service, so that they survive the loss of any relay
     Endpoint(ConfigArgument),
-    /// Withdraw and restore the TCP windows of the sockets that an exit passes to it
+    /// Restore the TCP windows of the sockets that an exit passes to it
     ///
     /// Needs CAP_NET_ADMIN, CAP_NET_BIND_SERVICE, and a listening Unix socket as standard input.
     /// The package's finchway-window-helper.socket starts it when an exit connects.

@@ -51,7 +51,7 @@ pub(super) struct AnswerHistory {
     awaited_count: usize,
     recent: AnswerSums,
     steady: AnswerSums,
-    /// Counts the answers to windows that were not withdrawn: downloads as 1, and other replies as -1.
+    /// Counts downloads as 1, and other replies as -1.
     download_surplus: RateMeter,
     /// When the request of the latest download left.
     download_released_at: Option<Instant>,

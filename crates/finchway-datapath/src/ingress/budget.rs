@@ -62,16 +62,19 @@ pub(super) enum Lessee {
     Turn,
     /// A turn whose stream is about to miss a second of progress.
     LateTurn,
+    /// A late turn during a surge, whose requests keep the bucket in debt for seconds.
+    SurgeTurn,
 }
 
 impl Lessee {
     /// Returns the fraction of the rate that this lessee gets, whatever other input takes. Links can
-    /// keep the bucket in debt for seconds. Late turns with 0.3 delayed the last answers of a surge.
+    /// keep the bucket in debt for seconds.
     fn get_min_fraction(self) -> f64 {
         match self {
             Self::Request => 0.15,
             Self::Turn => 0.03,
             Self::LateTurn => 0.12,
+            Self::SurgeTurn => 0.35,
         }
     }
 }

@@ -36,10 +36,6 @@ const EARLY_TURN_DELAY: Duration = Duration::from_millis(300);
 /// If bytes that only wait in the downlink's queue had that effect, they would lengthen the queue.
 pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// A withdrawn window is restored after this long without an answer. A surge loses segments, whose
-/// servers would each add a first flight to it. Plain TCP overflows the downlink for at least as long.
-const SURGE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
-
 /// Below a server's least retransmission timeout.
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_millis(180);
 
@@ -49,8 +45,6 @@ pub(super) enum FlowState {
     Idle,
     /// The data for the server waits until the downlink has room for an answer.
     RequestHeld,
-    /// That data waits until the window has been withdrawn to `window_bytes`.
-    Withdrawing { window_bytes: usize },
     /// A held request has left, and its answer has neither ended nor filled `window_bytes`.
     AwaitingResponse {
         released_at: Instant,
@@ -84,12 +78,10 @@ pub(super) struct ServerFlow {
     pub grant_bytes: Option<usize>,
     /// That turn waits until this time, so that its flight meets no other.
     pub turn_at: Option<Instant>,
-    /// The stream gets no turn until the requests that were held at this time have left.
-    pub deferred_at: Option<Instant>,
-    /// The window that the next write advertises in place of a withdrawn one.
-    pub narrowed_bytes: Option<usize>,
-    /// The held request is not the connection's first, so its window may be withdrawn.
-    pub allows_withdrawal: bool,
+    /// The latest request has left in a surge, which is not known to have ended.
+    pub is_in_surge: bool,
+    /// In that surge, the stream queues for no turn before this time.
+    pub deferred_until: Option<Instant>,
     /// The bytes that have arrived since the latest request.
     pub answer_bytes: usize,
     /// The answer is below one segment. That leaves a narrowed window full, but needs no turn.
@@ -139,9 +131,8 @@ impl ServerFlow {
             peek_at: None,
             grant_bytes: None,
             turn_at: None,
-            deferred_at: None,
-            narrowed_bytes: None,
-            allows_withdrawal: false,
+            is_in_surge: false,
+            deferred_until: None,
             answer_bytes: 0,
             has_short_answer: false,
             has_handshake_window: true,
@@ -163,10 +154,7 @@ impl ServerFlow {
     }
 
     pub fn is_request_held(&self) -> bool {
-        matches!(
-            self.state,
-            FlowState::RequestHeld | FlowState::Withdrawing { .. }
-        )
+        self.state == FlowState::RequestHeld
     }
 
     /// Returns the time after which a server that has not used its window has nothing to send.
@@ -232,15 +220,7 @@ impl ServerFlow {
     /// Call when a window opens. If it is narrowed, and the server does not use it, it is restored.
     pub fn await_silence(&mut self, buffer: &ReceiveBuffer, now: Instant) {
         if buffer.needs_restoration() {
-            let timeout = match self.state {
-                FlowState::AwaitingResponse { window_bytes, .. }
-                    if window_bytes < FIRST_FLIGHT_BYTES =>
-                {
-                    SURGE_RESPONSE_TIMEOUT
-                }
-                _ => RESPONSE_TIMEOUT,
-            };
-            self.restore_at = Some(now + self.refills.get_min_rtt() + timeout);
+            self.restore_at = Some(now + self.refills.get_min_rtt() + RESPONSE_TIMEOUT);
         }
     }
 
@@ -276,7 +256,7 @@ impl ServerFlow {
     /// Starts the next answer, for which the request advertises `window_bytes`.
     pub fn start_answer(&mut self, window_bytes: usize) {
         self.window.set_size(window_bytes);
-        self.deferred_at = None;
+        (self.is_in_surge, self.deferred_until) = (false, None);
         (self.has_short_answer, self.request_offset) = (false, 0);
         (self.is_window_limited, self.has_handshake_window) = (false, false);
         // The server may have had nothing to send before this request.
@@ -412,7 +392,7 @@ fn compute_growing_turn(unread_bytes: usize, is_limiting: bool) -> usize {
 }
 
 /// Returns the window for the whole segments of `byte_count`, and for one at least.
-pub(super) fn round_window(byte_count: usize) -> usize {
+fn round_window(byte_count: usize) -> usize {
     (byte_count - byte_count % SEGMENT_PAYLOAD_BYTES)
         .next_multiple_of(WINDOW_UNIT_BYTES)
         .max(MIN_WINDOW_BYTES)

@@ -225,12 +225,6 @@ impl Connection {
         if self.has_failed() {
             return 0;
         }
-        if limit > 1 && !front.is_empty() && self.input.prepare_write(&*self.io) {
-            return match self.write_data((front, &[]), 1) {
-                0 => 0,
-                _ => 1 + self.write_data((&front[1..], back), limit - 1),
-            };
-        }
         let front = &front[..front.len().min(limit)];
         let back = &back[..back.len().min(limit - front.len())];
         match allow_would_block(self.io.write(&[IoSlice::new(front), IoSlice::new(back)])) {

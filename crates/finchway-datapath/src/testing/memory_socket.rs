@@ -383,16 +383,12 @@ impl SocketIo for MemorySocket {
         self.access_end(|end, _| end.can_withdraw_window)
     }
 
-    fn start_window_withdrawal(&self, _window_bytes: usize) -> bool {
+    fn start_window_restoration(&self, _window_bytes: usize) -> bool {
         self.access_end(|end, _| {
             end.has_changed_window = end.can_withdraw_window;
             end.has_event |= end.can_withdraw_window;
             end.can_withdraw_window
         })
-    }
-
-    fn start_window_restoration(&self, window_bytes: usize) -> bool {
-        self.start_window_withdrawal(window_bytes)
     }
 
     fn is_changing_window(&self) -> bool {

@@ -55,7 +55,7 @@ pub struct NodeGroup {
     pub share_link_with: Option<String>,
     /// For a relay: the positions that it serves.
     pub roles: Vec<Role>,
-    /// For an exit: whether it keeps `CAP_NET_ADMIN`, with which it can withdraw servers' windows.
+    /// For an exit: whether it keeps `CAP_NET_ADMIN`, with which it can restore servers' windows.
     pub window_privilege: bool,
     /// For a client: selectors of the relays allowed in each position. Empty means any.
     pub guards: Vec<String>,

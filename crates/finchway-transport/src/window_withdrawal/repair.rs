@@ -10,7 +10,7 @@ use crate::tcp_info::{read_repair_window, set_repair_window, set_signed_option};
 const TCP_REPAIR_ON: libc::c_int = 1;
 const TCP_REPAIR_OFF_NO_WP: libc::c_int = -1;
 
-/// With this `window_bytes`, a withdrawal only ends repair mode.
+/// With this `window_bytes`, a call without a challenger only ends repair mode.
 pub(super) const UNCHANGED_WINDOW: u32 = u32::MAX;
 
 /// Like most servers' ports, it needs `CAP_NET_BIND_SERVICE`.

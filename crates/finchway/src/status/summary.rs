@@ -250,14 +250,14 @@ fn create_withdrawal_row(status: &WithdrawalStatus) -> Row {
     let count = status.withdrawal_count;
     let text = match (&status.error, &status.privilege) {
         (Some(error), _) => {
-            format!("unavailable, so streams that wake together can stall ({error})")
+            format!("unavailable, so streams that wake together wait longer ({error})")
         }
         (None, WindowPrivilege::Helper(_)) => format!("by the helper; {count} so far"),
         (None, WindowPrivilege::OwnCapability) => {
             format!("with this process's CAP_NET_ADMIN; {count} so far")
         }
     };
-    Row::new("Window withdrawal", text).warn_if(status.error.is_some())
+    Row::new("Window restoration", text).warn_if(status.error.is_some())
 }
 
 fn create_admission_row(admission: &AdmissionStatus) -> Row {

@@ -157,8 +157,8 @@ fn simultaneous_replies_fit_their_windows_without_the_privilege() {
 }
 
 #[test]
-fn surge_of_requests_withdraws_windows_and_loses_no_byte_with_the_privilege() {
-    run_in_namespaces(|| assert_ne!(count_withdrawn_windows(true, false), 0));
+fn surge_of_later_requests_keeps_every_window_with_the_privilege() {
+    run_in_namespaces(|| assert_eq!(count_withdrawn_windows(true, false), 0));
 }
 
 #[test]
@@ -169,6 +169,11 @@ fn surge_of_first_requests_keeps_every_window_with_the_privilege() {
 #[test]
 fn surge_of_requests_keeps_every_window_without_the_privilege() {
     run_in_namespaces(|| assert_eq!(count_withdrawn_windows(false, true), 0));
+}
+
+#[test]
+fn surge_of_later_requests_keeps_every_window_without_the_privilege() {
+    run_in_namespaces(|| assert_eq!(count_withdrawn_windows(false, false), 0));
 }
 
 /// Sends [`PAYLOAD`] up to `length` in parts of varying size, each of which ends with an urgent byte.

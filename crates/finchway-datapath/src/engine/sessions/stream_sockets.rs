@@ -131,13 +131,7 @@ impl Sessions {
             && stream.receiver.get_undelivered_bytes() > 0
             && let Some(socket) = connection.io.get_socket()
         {
-            let written_bytes = stream.receiver.get_delivered_offset();
-            (context.ingress.servers).handle_request(
-                &mut connection.input,
-                socket,
-                written_bytes,
-                context.now,
-            );
+            (context.ingress.servers).handle_request(&mut connection.input, socket, context.now);
         }
         match stream.connection.as_ref().and_then(Connection::get_flow) {
             Some(flow) if stream.can_deliver_data() => {

@@ -10,7 +10,7 @@ use crate::{
     ingress::{
         SEGMENT_PAYLOAD_BYTES, StreamInput,
         budget::Lessee,
-        flow::{FlowState, ServerFlow, round_window},
+        flow::{FlowState, ServerFlow},
         receive_buffer::{
             DEFAULT_WINDOW_BYTES, FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, MAX_FIRST_ANSWER_BYTES,
             ReceiveBuffer,
@@ -33,26 +33,14 @@ const NEAR_WINDOW_BYTES: usize = 2 * DEFAULT_WINDOW_BYTES;
 const MAX_UNQUEUED_FLIGHT_DELAY: Duration = Duration::from_millis(4);
 
 impl ServerWindows {
-    /// Call when the stream has data for its server, to which it has written `written_bytes` before.
-    /// See [`StreamInput::is_request_held`].
-    pub fn handle_request(
-        &mut self,
-        input: &mut StreamInput,
-        socket: &dyn SocketIo,
-        written_bytes: u64,
-        now: Instant,
-    ) {
+    /// Call when the stream has data for its server. See [`StreamInput::is_request_held`].
+    pub fn handle_request(&mut self, input: &mut StreamInput, socket: &dyn SocketIo, now: Instant) {
         let (Some(flow), buffer) = (&mut input.flow, &mut input.buffer) else {
             return;
         };
         let pause = (flow.active_at.replace(now)).map_or(IDLE_DURATION, |time| now - time);
         let follows_narrowed_answer = flow.record_request(buffer);
         match flow.state {
-            FlowState::Withdrawing { window_bytes } if !socket.is_changing_window() => {
-                flow.narrowed_bytes = socket.has_changed_window().then_some(window_bytes);
-                self.await_response(flow, window_bytes, now);
-                flow.await_silence(buffer, now);
-            }
             FlowState::Idle | FlowState::Receiving
                 if pause >= IDLE_DURATION
                     || (flow.answer_bytes > 0 && buffer.get_pending_bytes() == 0) =>
@@ -63,15 +51,11 @@ impl ServerWindows {
                 let is_interactive = flow.answer_bytes <= FIRST_WINDOW_BYTES;
                 if pause >= IDLE_DURATION || (has_paused && !is_interactive) {
                     flow.state = FlowState::RequestHeld;
-                    // A withdrawal splits the request. A server that has used a SYN cookie resets a second
-                    // segment, and one that serves a single request may read once, or close with unread input.
-                    flow.allows_withdrawal = written_bytes > 0;
                     self.held_count += 1;
                     self.requests.lock().push_request(HeldRequest {
                         worker: self.worker,
                         key: flow.key,
                         held_at: now,
-                        can_withdraw_window: flow.allows_withdrawal && socket.can_withdraw_window(),
                     });
                 } else if has_paused || follows_narrowed_answer || flow.has_message_ended(buffer) {
                     // Turns leave a gap for an answer like the previous one. A correction afterwards
@@ -93,18 +77,13 @@ impl ServerWindows {
         if self.compute_request_time(now)? > now {
             return None;
         }
-        let has_room = self.compute_lease_time(now) <= now;
-        let key = (self.requests.lock()).pop_request(self.worker, has_room, now)?;
+        let key = (self.requests.lock()).pop_request(self.worker, now)?;
         self.held_count -= 1;
         Some(key)
     }
 
     pub(super) fn compute_request_time(&self, now: Instant) -> Option<Instant> {
-        if self.held_count == 0 {
-            return None;
-        }
-        let ready_at = self.compute_lease_time(now);
-        (self.requests.lock()).get_next_timeout(self.worker, ready_at, self.budget.get_rate(), now)
+        (self.held_count > 0).then(|| self.compute_lease_time(now))
     }
 
     /// Returns when the budget has room for the next answer. One that is likely to be small does not wait
@@ -118,13 +97,11 @@ impl ServerWindows {
         now + (ready_at - now).saturating_sub(Duration::from_secs_f64(overdraft))
     }
 
-    /// Leases the likely answer to a held request of `request_bytes`. The request may then be written,
-    /// unless it first waits for the withdrawal of its window.
+    /// Leases the likely answer to a held request, which may then be written.
     pub fn release_request(
         &mut self,
         input: &mut StreamInput,
         socket: &dyn SocketIo,
-        request_bytes: usize,
         now: Instant,
     ) {
         let (Some(flow), buffer) = (&mut input.flow, &mut input.buffer) else {
@@ -133,65 +110,27 @@ impl ServerWindows {
         if flow.state != FlowState::RequestHeld {
             return;
         }
-        if !socket.can_withdraw_window() {
-            self.requests.lock().cancel_withdrawals();
-        }
-        let is_overdue = self.compute_lease_time(now) > now;
-        let rate = f64::from(!is_overdue) * self.budget.get_rate();
-        let window_bytes =
-            (MAX_FIRST_ANSWER_BYTES + buffer.get_leased_memory()).min(DEFAULT_WINDOW_BYTES);
-        let has_downloads = self.requests.lock().has_downloads(now);
-        let share_bytes = self.requests.lock().compute_window_share(rate, now);
-        let narrowed_bytes = match share_bytes {
-            // Few replies fit below a first flight, so such a window leaves the surge a margin.
-            share_bytes @ ..FIRST_FLIGHT_BYTES if has_downloads => {
-                Some(round_window(share_bytes / 2))
-            }
-            // What an earlier transfer has left open.
-            share_bytes if buffer.get_open_bytes() > share_bytes.max(MAX_FIRST_ANSWER_BYTES) => {
-                Some(FIRST_WINDOW_BYTES)
-            }
-            _ => None,
-        };
-        let limits_answer = narrowed_bytes.is_some()
-            && !flow.allows_withdrawal
-            && flow.answer_bytes + buffer.get_leased_memory() == 0
-            && socket.can_withdraw_window();
-        let window_bytes = if limits_answer {
-            FIRST_WINDOW_BYTES
-        } else {
-            window_bytes
-        };
-        // A request of one byte cannot be split, and a server that is sending would lose segments.
-        let narrowed_bytes = narrowed_bytes.filter(|&byte_count| {
-            flow.allows_withdrawal
-                && request_bytes > 1
-                && buffer.get_retained_bytes() + buffer.get_unread_bytes() == 0
-                && socket.start_window_withdrawal(byte_count)
-        });
-        let window_bytes = narrowed_bytes.unwrap_or(window_bytes);
+        let is_surge = (self.requests.lock()).is_surge(self.budget.get_rate(), now);
+        let limited_bytes = is_surge
+            .then(|| buffer.limit_first_answer(socket))
+            .flatten();
+        let window_bytes = limited_bytes.unwrap_or(
+            (MAX_FIRST_ANSWER_BYTES + buffer.get_leased_memory()).min(DEFAULT_WINDOW_BYTES),
+        );
         let expected_bytes =
             (self.requests.lock().predict_fraction(1.0, now) * window_bytes as f64) as usize;
-        // Overdue requests would accumulate a debt without a bound.
-        if !is_overdue {
-            self.lease_answer(flow, expected_bytes, Some(Lessee::Request), now);
+        self.lease_answer(flow, expected_bytes, Some(Lessee::Request), now);
+        match limited_bytes {
+            Some(byte_count) => flow.start_answer(byte_count),
+            None => self.widen_window(flow, buffer, socket, now),
         }
-        if narrowed_bytes.is_some() {
-            if window_bytes < FIRST_FLIGHT_BYTES {
-                self.requests.lock().record_surge(now);
-                buffer.record_withdrawal();
-            }
-            flow.start_answer(window_bytes);
-            flow.state = FlowState::Withdrawing { window_bytes };
-        } else if limits_answer {
-            // A socket that rejects this has failed, which its next read or write reports.
-            let _ = buffer.limit_first_answer(socket);
-            flow.start_answer(window_bytes);
-            self.await_response(flow, window_bytes, now);
-        } else {
-            self.widen_window(flow, buffer, socket, now);
-            self.await_response(flow, window_bytes, now);
-        }
+        flow.is_in_surge = is_surge;
+        self.requests.lock().answers.record_request();
+        flow.state = FlowState::AwaitingResponse {
+            released_at: now,
+            window_bytes,
+        };
+        flow.idle_at = now + flow.get_idle_timeout();
     }
 
     /// Takes an answer that has filled a first flight, to a request that left at `released_at` with `window_bytes`.
@@ -214,31 +153,21 @@ impl ServerWindows {
         }
     }
 
-    /// Call when an answer has filled its window. While requests are held, turns have a small fraction of the
-    /// rate, which running transfers need. So in a long surge, an answer that has had a first flight waits for
-    /// the requests that are held now. Later requests do not extend that wait.
-    pub(super) fn defer_turns(&self, flow: &mut ServerFlow, now: Instant) {
-        let measured_rate = self.budget.is_measured().then(|| self.budget.get_rate());
-        if let FlowState::AwaitingResponse { window_bytes, .. } = flow.state
-            && window_bytes >= FIRST_FLIGHT_BYTES
-            && (self.requests.lock()).expects_overdue_request(measured_rate, now)
-        {
-            flow.deferred_at = Some(now);
+    /// Call when an answer has filled its window. The transfers that a surge has started take their turns at a
+    /// bounded rate while it lasts, which leaves the rest to its requests and to earlier transfers.
+    pub(super) fn defer_turn(&self, flow: &mut ServerFlow, now: Instant) {
+        if flow.is_in_surge && flow.deferred_until.is_none() && !self.turns.is_scheduled(flow.id) {
+            let (requests, rate) = (&mut *self.requests.lock(), self.budget.get_rate());
+            flow.is_in_surge = requests.is_surge(rate, now);
+            flow.deferred_until = flow.is_in_surge.then(|| requests.reserve_turn(rate, now));
         }
     }
 
-    /// Allows turns again once the requests that [`Self::defer_turns`] has waited for have left.
+    /// Allows the turn that [`Self::defer_turn`] has deferred, if that is due.
     pub(super) fn end_deferral(&mut self, flow: &mut ServerFlow, now: Instant) {
-        let has_ended = |time: &mut Instant| {
-            let has_waiting_turns = self.turns.get_ready_flow_count() > 0;
-            (self.requests.lock()).admit_resumption(
-                *time,
-                self.budget.get_rate(),
-                has_waiting_turns,
-                now,
-            )
-        };
-        if flow.deferred_at.take_if(has_ended).is_some() && !self.turns.is_scheduled(flow.id) {
+        if flow.deferred_until.take_if(|time| *time <= now).is_some()
+            && !self.turns.is_scheduled(flow.id)
+        {
             // Otherwise it would lead the progress floor as a new transfer, and pass the running ones.
             (self.turns).record_service(flow.id, 0, Backlog::Blocked, now);
         }
@@ -261,7 +190,7 @@ impl ServerWindows {
             };
             let answers = &mut self.requests.lock().answers;
             answers.record_answer(fraction, released_at, now);
-            if window_bytes >= FIRST_FLIGHT_BYTES && flow.answer_bytes < FIRST_FLIGHT_BYTES {
+            if flow.answer_bytes < FIRST_FLIGHT_BYTES {
                 answers.record_reply(now);
             }
             flow.state = FlowState::Receiving;
@@ -278,15 +207,6 @@ impl ServerWindows {
     ) {
         (self.budget).extend_lease(&mut flow.lease, byte_count, lessee, now);
         (self.budget).schedule_flight(byte_count, flow.refills.get_min_rtt(), now);
-    }
-
-    fn await_response(&mut self, flow: &mut ServerFlow, window_bytes: usize, now: Instant) {
-        self.requests.lock().answers.record_request();
-        flow.state = FlowState::AwaitingResponse {
-            released_at: now,
-            window_bytes,
-        };
-        flow.idle_at = now + flow.get_idle_timeout();
     }
 
     /// Lets the next answer have what plain TCP would take before the server can close.

@@ -45,7 +45,7 @@ fn simultaneous_requests_on_a_new_exit_each_admit_a_first_flight() {
     for round_trip_milliseconds in [2, 10, 100] {
         run_in_both_modes(|mut exit| {
             exit.set_rate(1e6, 1e6);
-            let keys = [(); 30].map(|()| exit.send_later_request(round_trip_milliseconds, 12_000));
+            let keys = [(); 30].map(|()| exit.send_request(round_trip_milliseconds, 12_000));
             exit.run_for(1000);
             assert_first_flights(&exit, &keys);
         });
@@ -90,9 +90,9 @@ fn a_window_that_shrank_during_one_answer_admits_a_first_flight_of_the_next() {
 /// Returns an exit after 200 simultaneous answers of `answer_bytes`, and its streams.
 fn finish_surge(mut exit: Exit, answer_bytes: usize) -> (Exit, [StreamKey; 200]) {
     // These show that the answers are downloads.
-    (0..3).for_each(|_| _ = exit.send_later_request(10, 40_000));
+    (0..3).for_each(|_| _ = exit.send_request(10, 40_000));
     exit.run_for(50);
-    let keys = [(); 200].map(|()| exit.send_later_request(10, answer_bytes));
+    let keys = [(); 200].map(|()| exit.send_request(10, answer_bytes));
     exit.run_for(12_000);
     (exit, keys)
 }
@@ -112,12 +112,12 @@ fn assert_windows_are_restored(answer_bytes: usize) {
 }
 
 #[test]
-fn a_withdrawn_window_is_restored_without_an_answer() {
+fn a_window_of_a_surge_is_whole_without_an_answer() {
     assert_windows_are_restored(0);
 }
 
 #[test]
-fn a_withdrawn_window_is_restored_after_a_short_answer() {
+fn a_window_of_a_surge_is_whole_after_a_short_answer() {
     assert_windows_are_restored(200);
 }
 
@@ -139,19 +139,21 @@ fn messages_that_follow_a_surge_are_no_queueing_delay() {
     }
 }
 
+/// The line needs 1.5 s for their first flights, so P4 holds for each from its first byte on.
 #[test]
-fn used_streams_that_wake_together_each_progress_every_second_with_the_privilege() {
-    let mut exit = Exit::with_privilege(true);
-    let keys = open_used_streams(&mut exit, 500);
-    keys.iter()
-        .for_each(|&key| exit.repeat_request(key, ENDLESS));
-    for _ in 0..4 {
-        let byte_counts = Vec::from_iter(keys.iter().map(|&key| exit.streams[key].received_bytes));
-        let max_queue = exit.run_for(900);
-        assert!(max_queue < 25.0, "the downlink queued {max_queue} ms");
-        for (&key, byte_count) in keys.iter().zip(byte_counts) {
-            assert!(exit.streams[key].received_bytes > byte_count);
-        }
+fn answers_that_have_begun_in_a_surge_each_progress_every_second() {
+    for are_used in [false, true] {
+        run_in_both_modes(|mut exit| {
+            let keys = send_surge(&mut exit, &[ENDLESS; 200], are_used);
+            for _ in 0..7 {
+                let begun_keys = Vec::from_iter(
+                    (keys.iter().copied()).filter(|&key| exit.streams[key].received_bytes > 200),
+                );
+                let max_queue = assert_transfers_move(&mut exit, &begun_keys, 900);
+                assert!(max_queue < 25.0, "the downlink queued {max_queue} ms");
+            }
+            assert_first_flights(&exit, &keys);
+        });
     }
 }
 
@@ -176,7 +178,7 @@ fn used_streams_that_wake_together_keep_their_windows_and_build_no_queue_without
 #[test]
 fn a_surge_builds_no_queue_after_the_privilege_is_lost() {
     let mut exit = Exit::with_privilege(true);
-    let keys = [(); 300].map(|()| exit.send_later_request(10, ENDLESS));
+    let keys = [(); 300].map(|()| exit.send_request(10, ENDLESS));
     exit.run_for(20);
     (keys.iter()).for_each(|&key| exit.streams[key].wire.allow_window_withdrawal(0, false));
     let max_queue = exit.run_for(1000);
@@ -187,7 +189,7 @@ fn a_surge_builds_no_queue_after_the_privilege_is_lost() {
 fn streams_that_wake_together_repeatedly_build_no_queue() {
     for (answer_bytes, interval) in [(40_000, 2500), (40_000, 5000), (12_000, 4000)] {
         run_in_both_modes(|mut exit| {
-            let keys = [(); 100].map(|()| exit.send_later_request(20, answer_bytes));
+            let keys = [(); 100].map(|()| exit.send_request(20, answer_bytes));
             for _ in 0..4 {
                 let max_queue = exit.run_for(interval);
                 assert!(max_queue < 40.0, "{answer_bytes} {interval}: {max_queue}");
@@ -204,10 +206,10 @@ fn streams_that_wake_together_repeatedly_build_no_queue() {
 #[test]
 fn running_downloads_move_during_a_surge_of_requests() {
     run_in_both_modes(|mut exit| {
-        let keys = [(); 20].map(|()| exit.send_later_request(10, ENDLESS));
+        let keys = [(); 20].map(|()| exit.send_request(10, ENDLESS));
         exit.run_for(3000);
         for _ in 0..20 {
-            (0..30).for_each(|_| _ = exit.send_later_request(10, ENDLESS));
+            (0..30).for_each(|_| _ = exit.send_request(10, ENDLESS));
             exit.run_for(5);
         }
         let previous_bytes = keys.map(|key| exit.streams[key].received_bytes);
@@ -236,12 +238,14 @@ fn running_download_moves_every_second_during_a_surge_of_first_requests() {
     });
 }
 
-fn assert_transfers_move(exit: &mut Exit, keys: &[StreamKey], milliseconds: usize) {
+/// Returns the downlink's longest queue in milliseconds.
+fn assert_transfers_move(exit: &mut Exit, keys: &[StreamKey], milliseconds: usize) -> f64 {
     let byte_counts = Vec::from_iter(keys.iter().map(|&key| exit.streams[key].received_bytes));
-    exit.run_for(milliseconds);
+    let max_queue = exit.run_for(milliseconds);
     for (&key, byte_count) in keys.iter().zip(byte_counts) {
         assert!(exit.streams[key].received_bytes > byte_count);
     }
+    max_queue
 }
 
 #[test]
@@ -271,9 +275,9 @@ fn a_lasting_backlog_of_requests_starves_no_new_transfer() {
 #[test]
 fn requests_to_a_server_that_never_answers_delay_no_later_request() {
     run_in_both_modes(|mut exit| {
-        (0..600).for_each(|_| _ = exit.send_later_request(10, 0));
+        (0..600).for_each(|_| _ = exit.send_request(10, 0));
         exit.run_for(20);
-        let later_key = exit.send_later_request(10, 0);
+        let later_key = exit.send_request(10, 0);
         exit.run_for(16);
         assert!(!exit.is_request_held(later_key));
     });
@@ -282,7 +286,7 @@ fn requests_to_a_server_that_never_answers_delay_no_later_request() {
 #[test]
 fn small_answers_let_more_requests_pass() {
     run_in_both_modes(|mut exit| {
-        let keys = [(); 500].map(|()| exit.send_later_request(10, 200));
+        let keys = [(); 500].map(|()| exit.send_request(10, 200));
         exit.run_for(700);
         assert!(!keys.iter().any(|&key| exit.is_request_held(key)));
     });
@@ -323,18 +327,18 @@ fn near_servers_in_a_surge_get_only_the_first_window() {
         [(true, FIRST_WINDOW_BYTES), (false, RESTORING_WINDOW_BYTES)]
     {
         let mut exit = Exit::with_privilege(has_privilege);
-        let keys = [(); 30].map(|()| exit.send_later_request(0, ENDLESS));
+        let keys = [(); 30].map(|()| exit.send_request(0, ENDLESS));
         let max_queue = exit.run_for(300);
         assert!(max_queue < 25.0, "{max_queue}");
         assert_eq!(exit.streams[keys[20]].request_window_bytes, expected_bytes);
     }
 }
 
-/// A server that closes with unread input loses what a withdrawn window does not admit.
+/// A server that closes with unread input loses what its window does not admit.
 #[test]
 fn requests_of_a_surge_each_admit_a_first_flight_with_the_privilege() {
     let mut exit = Exit::with_privilege(true);
-    let keys = [(); 300].map(|()| exit.send_later_request(10, 12_000));
+    let keys = [(); 300].map(|()| exit.send_request(10, 12_000));
     exit.run_for(3000);
     assert_first_flights(&exit, &keys);
 }
@@ -361,26 +365,6 @@ fn irregular_requests_with_small_answers_do_not_wait_on_a_slow_line() {
     });
 }
 
-/// Otherwise a receipt could leave as the first cell of the transfer, whose data would then wait for 450 ms.
-#[test]
-fn the_first_segment_of_a_withdrawn_window_is_passed_on_at_once() {
-    let mut exit = Exit::with_privilege(true);
-    let keys = [(); 300].map(|()| exit.send_later_request(10, ENDLESS));
-    let mut segment_count = 0;
-    for _ in 0..700 {
-        exit.run_for(1);
-        for stream in keys.map(|key| &exit.streams[key]) {
-            if stream.request_window_bytes < 2 * SEGMENT_PAYLOAD_BYTES
-                && stream.received_bytes == SEGMENT_PAYLOAD_BYTES
-            {
-                segment_count += 1;
-                assert_eq!(stream.input.get_pending_bytes(), 0);
-            }
-        }
-    }
-    assert_ne!(segment_count, 0);
-}
-
 #[test]
 fn requests_add_no_windows_beyond_the_memory_share_of_a_reader_that_has_stopped() {
     for has_privilege in [false, true] {
@@ -400,54 +384,36 @@ fn requests_add_no_windows_beyond_the_memory_share_of_a_reader_that_has_stopped(
     }
 }
 
-/// A server that has answered with a SYN cookie, and has dropped the handshake's ACK, resets a second segment.
-#[test]
-fn a_surge_sends_a_connections_first_request_in_one_segment() {
-    let mut exit = Exit::with_privilege(true);
-    let keys = [(); 300].map(|()| exit.send_request(10, ENDLESS));
-    exit.run_for(1000);
-    let split_count = (keys
-        .iter()
-        .filter(|&&key| exit.streams[key].is_request_split))
-    .count();
-    assert_eq!(split_count, 0, "first requests were split");
+/// Sends requests for `answer_sizes` together, on streams that are new or `are_used`.
+fn send_surge(exit: &mut Exit, answer_sizes: &[usize], are_used: bool) -> Vec<StreamKey> {
+    let keys = match are_used {
+        true => open_used_streams(exit, answer_sizes.len()),
+        false => Vec::from_iter(answer_sizes.iter().map(|_| exit.open_stream(10))),
+    };
+    for (&key, &byte_count) in keys.iter().zip(answer_sizes) {
+        exit.repeat_request(key, byte_count);
+    }
+    keys
 }
 
 /// A server that closes with unread input loses what its window does not admit.
-fn check_short_replies_among_downloads(send_request: fn(&mut Exit, u64, usize) -> StreamKey) {
-    let mut exit = Exit::with_privilege(true);
-    let keys = [(); 30].map(|()| {
-        let key = send_request(&mut exit, 10, 12_000);
-        (0..9).for_each(|_| _ = send_request(&mut exit, 10, 40_000));
-        key
+fn check_short_replies_among_downloads(are_used: bool) {
+    run_in_both_modes(|mut exit| {
+        let answer_sizes = [&[12_000][..], &[40_000; 9]].concat().repeat(30);
+        let keys = send_surge(&mut exit, &answer_sizes, are_used);
+        exit.run_for(8000);
+        assert_first_flights(&exit, &keys);
     });
-    exit.run_for(8000);
-    assert_first_flights(&exit, &keys);
 }
 
 #[test]
 fn first_requests_among_downloads_each_admit_a_first_flight() {
-    check_short_replies_among_downloads(Exit::send_request);
+    check_short_replies_among_downloads(false);
 }
 
 #[test]
-#[should_panic(expected = "a request admits less than a first flight")]
 fn later_requests_among_downloads_each_admit_a_first_flight() {
-    check_short_replies_among_downloads(Exit::send_later_request);
-}
-
-#[test]
-fn first_requests_wait_for_room_while_later_ones_surge() {
-    let mut exit = Exit::with_privilege(true);
-    let keys = [(); 200].map(|()| {
-        [
-            exit.send_later_request(10, ENDLESS),
-            exit.send_request(10, ENDLESS),
-        ]
-    });
-    let max_queue = exit.run_for(900);
-    assert!(max_queue < 40.0, "the downlink queued {max_queue} ms");
-    assert!((keys.iter()).all(|&[key, _]| exit.streams[key].received_bytes > 0));
+    check_short_replies_among_downloads(true);
 }
 
 #[test]
@@ -467,14 +433,16 @@ fn first_requests_exceed_a_guessed_rate_only_while_their_answers_meet_no_queue()
 }
 
 #[test]
-fn first_requests_of_a_surge_each_take_only_a_first_window_of_the_line() {
+fn requests_of_a_surge_each_take_only_a_first_window_of_the_line() {
     const STREAM_COUNT: usize = 200;
-    let mut exit = Exit::with_privilege(true);
-    let keys = [(); STREAM_COUNT].map(|()| exit.send_request(10, ENDLESS));
-    let line_seconds = to_wire_bytes(STREAM_COUNT * FIRST_WINDOW_BYTES) / RATE;
-    let max_queue = exit.run_for((1350.0 * line_seconds) as usize);
-    assert!(max_queue < 25.0, "the downlink queued {max_queue} ms");
-    assert!((keys.iter()).all(|&key| exit.streams[key].received_bytes >= FIRST_FLIGHT_BYTES));
+    for are_used in [false, true] {
+        let mut exit = Exit::with_privilege(true);
+        let keys = send_surge(&mut exit, &[ENDLESS; STREAM_COUNT], are_used);
+        let line_seconds = to_wire_bytes(STREAM_COUNT * FIRST_WINDOW_BYTES) / RATE;
+        let max_queue = exit.run_for((1350.0 * line_seconds) as usize);
+        assert!(max_queue < 25.0, "the downlink queued {max_queue} ms");
+        assert!((keys.iter()).all(|&key| exit.streams[key].received_bytes >= FIRST_FLIGHT_BYTES));
+    }
 }
 
 /// A server sends the last, short segment of its window on its persist timer. A locked buffer would drop it.

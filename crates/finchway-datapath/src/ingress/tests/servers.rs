@@ -77,9 +77,10 @@ fn check_long_closed_windows(mut exit: Exit, min_utilization: f64) {
 #[test]
 fn turns_of_low_rate_streams_let_no_overdue_turn_pass_the_budget() {
     let mut exit = Exit::with_privilege(true);
-    let keys = [(); 300].map(|()| exit.send_later_request(10, ENDLESS));
-    for _ in 0..20 {
-        exit.send_later_request(10, 3000);
+    let keys = [(); 300].map(|()| exit.send_request(10, ENDLESS));
+    // Their first windows take 2.3 s of the line.
+    for _ in 0..80 {
+        exit.send_request(10, 3000);
         let max_queue = exit.run_for(50);
         assert!(max_queue < 15.0, "{max_queue}");
     }

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{ErrorKind, IoSlice, Read, Write},
+    io::{ErrorKind, IoSlice, Write},
     net::{Shutdown, TcpListener, TcpStream},
     os::{
         fd::{AsFd, OwnedFd, RawFd},
@@ -21,12 +21,15 @@ use finchway_transport::{
     window_withdrawal::{HELPER_PATH, WindowPrivilege, WindowWithdrawer},
 };
 use rustix::{process::Signal, thread::move_into_link_name_space};
+use socket2::{Domain, Type};
 use tempfile::TempDir;
 
 use crate::support::*;
 
 const WINDOW_BYTES: usize = 2048;
 const RESTORED_BYTES: usize = 18_000;
+/// Exceeds the window of a new connection, so that the helper must change that.
+const RAISED_BYTES: usize = 100_000;
 const REPLY: &[u8] = b"a reply that the server has pushed";
 
 /// The `strace` filters for the start of repair mode, the read and the write of the window, and the
@@ -73,7 +76,13 @@ impl Fixture {
     }
 
     fn connect_listener(&self, listener: &TcpListener) -> Connection {
-        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        self.accept_connection(
+            TcpStream::connect(listener.local_addr().unwrap()).unwrap(),
+            listener,
+        )
+    }
+
+    fn accept_connection(&self, socket: TcpStream, listener: &TcpListener) -> Connection {
         socket.set_nonblocking(true).unwrap();
         socket.set_nodelay(true).unwrap();
         Connection {
@@ -101,7 +110,7 @@ impl Fixture {
         let helper = self.start_helper(command);
         wait_until("the helper is paused", || {
             // On a busy host, a call may time out before the helper has the socket.
-            connection.socket.start_window_withdrawal(WINDOW_BYTES);
+            connection.socket.start_window_restoration(RAISED_BYTES);
             helper.read_log().contains("stopped by SIGSTOP")
         });
         self.returned_descriptors.try_iter().for_each(drop);
@@ -120,7 +129,7 @@ impl Fixture {
 }
 
 /// Runs `test` for each system call and fault. Its second argument lets the paused helper continue, or
-/// kills and restarts it, and returns once the withdrawal has ended.
+/// kills and restarts it, and returns once the restoration has ended.
 fn run_for_each_fault(test: impl Fn(Connection, &dyn Fn())) {
     run_in_namespaces(|| {
         for system_call in SYSTEM_CALLS {
@@ -174,33 +183,29 @@ fn read_window(server: &TcpStream) -> usize {
     read_tcp_info(server).unwrap().peer_window_bytes
 }
 
-/// Narrows the window as a surge does, and then enlarges the buffer again.
-fn narrow_window(Connection { socket, server, .. }: &mut Connection) {
-    assert!(read_window(server) > 8 * WINDOW_BYTES);
-    wait_until("the window is withdrawn", || {
-        socket.has_changed_window() || {
-            socket.start_window_withdrawal(WINDOW_BYTES);
-            false
-        }
-    });
-    (socket.set_option(SocketOption::ReceiveBufferSize(WINDOW_BYTES))).unwrap();
-    for part in [b"a", b"b"] {
-        assert_eq!(write_bytes(socket, part), Ok(1));
-    }
-    server.read_exact(&mut [0; 2]).unwrap();
-    (socket.set_option(SocketOption::ReceiveBufferSize(RESTORED_BYTES))).unwrap();
-    assert!(read_window(server) <= 2 * WINDOW_BYTES);
+/// Connects with a small buffer, and then enlarges it, which the server does not learn.
+fn connect_with_narrow_window(fixture: &Fixture, listener: &TcpListener) -> Connection {
+    let address = listener.local_addr().unwrap();
+    let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None).unwrap();
+    socket.set_recv_buffer_size(WINDOW_BYTES).unwrap();
+    socket.connect(&address.into()).unwrap();
+    let connection = fixture.accept_connection(socket.into(), listener);
+    (connection
+        .socket
+        .set_option(SocketOption::ReceiveBufferSize(RESTORED_BYTES)))
+    .unwrap();
+    assert!(read_window(&connection.server) <= 2 * WINDOW_BYTES);
+    connection
 }
 
 #[test]
-fn silent_server_sees_the_window_that_the_helper_has_lowered_and_restored() {
+fn silent_server_sees_the_window_that_the_helper_has_restored() {
     run_in_namespaces(|| {
         let fixture = Fixture::new();
         let _helper = fixture.start_helper(Command::new(FINCHWAY));
         let _own_listener = TcpListener::bind("[::]:443").unwrap();
         for listener in bind_remote_listeners() {
-            let mut connection = fixture.connect_listener(&listener);
-            narrow_window(&mut connection);
+            let connection = connect_with_narrow_window(&fixture, &listener);
             let Connection {
                 socket, mut server, ..
             } = connection;
@@ -216,34 +221,7 @@ fn silent_server_sees_the_window_that_the_helper_has_lowered_and_restored() {
             server.shutdown(Shutdown::Write).unwrap();
             assert_eq!(read_until_end(&mut server), (b"request".to_vec(), Ok(())));
         }
-        assert_eq!(fixture.withdrawer.get_status().withdrawal_count, 2);
-    });
-}
-
-#[test]
-fn window_that_the_kernel_rejects_does_not_end_withdrawals() {
-    run_in_namespaces(|| {
-        let fixture = Fixture::new();
-        let _helper = fixture.start_helper(Command::new(FINCHWAY));
-        let Connection {
-            socket, mut server, ..
-        } = fixture.connect_listener(&bind_remote_listeners()[0]);
-        wait_until("the helper answers", || socket.can_withdraw_window());
-        // The server's first 3,000 bytes never arrive.
-        run_script(
-            "nft 'table inet host { chain input { type filter hook input priority 0; tcp sport 443 @ih,0,8 0 drop; }; }'",
-        );
-        server.set_nodelay(true).unwrap();
-        for (value, length) in [(0, 1000), (0, 1000), (0, 1000), (1, 1000)] {
-            server.write_all(&vec![value; length]).unwrap();
-        }
-        wait_until("a segment is out of order", || {
-            socket.read_tcp_info().unwrap().out_of_order_segments > 0
-        });
-        assert!(socket.start_window_withdrawal(WINDOW_BYTES));
-        fixture.wait_for_return(socket.get_descriptor());
-        assert!(!socket.has_changed_window());
-        assert_eq!(fixture.withdrawer.get_status().error, None);
+        assert!(fixture.withdrawer.get_status().withdrawal_count >= 2);
     });
 }
 
@@ -252,8 +230,7 @@ fn firewall_that_drops_a_restoration_ends_withdrawals() {
     run_in_namespaces(|| {
         let fixture = Fixture::new();
         let _helper = fixture.start_helper(Command::new(FINCHWAY));
-        let mut connection = fixture.connect_listener(&bind_remote_listeners()[0]);
-        narrow_window(&mut connection);
+        let connection = connect_with_narrow_window(&fixture, &bind_remote_listeners()[0]);
         run_script(
             "nft 'table inet host { chain input { type filter hook input priority 0; iif lo drop; }; }'",
         );
@@ -317,7 +294,7 @@ fn paused_or_dead_helper_holds_up_only_the_socket_of_its_call() {
         let fixture = Fixture::new();
         let [first, second] = [(); 2].map(|()| fixture.connect_server());
         let helper = fixture.pause_helper_within_call(&first, SYSTEM_CALLS[0]);
-        second.socket.start_window_withdrawal(WINDOW_BYTES);
+        second.socket.start_window_restoration(RAISED_BYTES);
         wait_until("the second socket is back", || {
             !second.socket.is_changing_window()
         });
@@ -325,11 +302,11 @@ fn paused_or_dead_helper_holds_up_only_the_socket_of_its_call() {
         drop(helper);
         thread::sleep(Duration::from_millis(300));
         assert!(first.socket.is_changing_window());
-        assert!(!second.socket.start_window_withdrawal(WINDOW_BYTES));
+        assert!(!second.socket.start_window_restoration(RAISED_BYTES));
         assert_eq!(write_bytes(&second.socket, b"request"), Ok(7));
 
         let _successor = fixture.start_helper(Command::new(FINCHWAY));
-        wait_until("both windows can be withdrawn", || {
+        wait_until("both windows can be restored", || {
             first.socket.can_withdraw_window() && second.socket.can_withdraw_window()
         });
         assert!(!first.socket.has_changed_window());
@@ -348,7 +325,7 @@ fn helper_that_is_paused_between_calls_gets_no_socket() {
             let status = std::fs::read_to_string(format!("/proc/{}/status", helper.get_pid()));
             status.unwrap().contains("(stopped)")
         });
-        socket.start_window_withdrawal(WINDOW_BYTES);
+        socket.start_window_restoration(RAISED_BYTES);
         wait_until("the socket is back", || !socket.is_changing_window());
     });
 }
@@ -369,8 +346,8 @@ fn status_shows_whether_an_exit_can_withdraw_windows() {
         let exit = testnet.get_node("exit0");
         let read_status = |node: &ManifestEntry| create_status_command(&node.config).read_text();
         let wait_for_row = |text: &str| wait_until(text, || read_status(exit).contains(text));
-        wait_for_row("unavailable, so streams that wake together can stall");
-        assert!(!read_status(testnet.get_node("guard0")).contains("Window withdrawal"));
+        wait_for_row("unavailable, so streams that wake together wait longer");
+        assert!(!read_status(testnet.get_node("guard0")).contains("Window restoration"));
 
         let listener = OwnedFd::from(UnixListener::bind(HELPER_PATH).unwrap());
         let helper =
