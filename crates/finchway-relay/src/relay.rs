@@ -32,7 +32,7 @@ use finchway_protocol::reason::RefusalReason;
 use finchway_storage::DataDirectory;
 use finchway_transport::{
     DataPathSettings, DataPathStatus, handover::InheritedState, host_warnings::list_host_warnings,
-    tls::Connector, window_withdrawal::WithdrawalStatus,
+    tls::Connector, window_restoration::RestorationStatus,
 };
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
@@ -69,7 +69,8 @@ pub struct RelayStatus {
     /// Present if the relay has the exit role.
     pub exit: Option<ExitStatus>,
     /// Present if the relay has, or has had, the exit role.
-    pub window_withdrawal: Option<WithdrawalStatus>,
+    #[serde(rename = "window_withdrawal")]
+    pub window_restoration: Option<RestorationStatus>,
     pub publisher: PublisherStatus,
     /// Present once the line has been tested.
     #[serde(default)]
@@ -128,7 +129,7 @@ impl Relay {
         )?;
         server.admission.set_serves_streams(settings.roles.exit);
         server.admission.limit_to_proven_rate();
-        enable_window_withdrawal(&server, &settings)?;
+        enable_window_restoration(&server, &settings)?;
         let uplink = Arc::new(SharedUplink::new(server.data_path.clone(), quota.clone()));
         if let Some(rates) = load_line_rates(&data_directory) {
             uplink.assume_rates(rates);
@@ -218,7 +219,7 @@ impl Relay {
             exit_source_addresses,
             quota: state.quota.get_status(),
             exit: state.get_exit_status(),
-            window_withdrawal: state.server.data_path.get_withdrawal_status(),
+            window_restoration: state.server.data_path.get_restoration_status(),
             publisher: state.publisher.get_status(),
             line: state.uplink.is_tested().then(|| state.uplink.get_rates()),
             host_warnings: list_host_warnings(worker_threads),
@@ -235,7 +236,7 @@ impl Relay {
         settings.data_path.worker_threads = state.settings.read().data_path.worker_threads;
         settings.check_new_source_addresses(&state.settings.read().list_source_addresses())?;
         let exit = Exit::from_settings(&settings, &state.exit_host)?;
-        enable_window_withdrawal(&state.server, &settings)?;
+        enable_window_restoration(&state.server, &settings)?;
         state.publisher.reload(settings.to_descriptor_settings())?;
         state
             .server
@@ -275,9 +276,9 @@ impl Relay {
 }
 
 /// Other relays never connect to the helper, so systemd does not start it for them.
-fn enable_window_withdrawal(server: &Server, settings: &RelaySettings) -> Result<(), DaemonError> {
+fn enable_window_restoration(server: &Server, settings: &RelaySettings) -> Result<(), DaemonError> {
     match settings.roles.exit {
-        true => (server.data_path.enable_window_withdrawal()).map_err(DaemonError::Workers),
+        true => (server.data_path.enable_window_restoration()).map_err(DaemonError::Workers),
         false => Ok(()),
     }
 }

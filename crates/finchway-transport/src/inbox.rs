@@ -24,7 +24,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     Circuit, CircuitAcceptor, Link, LocalStream, linux_socket::LinuxSocket, local_stream,
-    window_withdrawal::WindowWithdrawer, worker::Worker,
+    window_restoration::WindowRestorer, worker::Worker,
 };
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
@@ -59,7 +59,7 @@ pub(crate) struct Inboxes {
     pub shared: Arc<Shared>,
     pub extensions: ExtensionSet,
     /// Set once the node is an exit.
-    pub window_withdrawer: OnceLock<WindowWithdrawer>,
+    pub window_restorer: OnceLock<WindowRestorer>,
     workers: Vec<(Mutex<Vec<Request>>, Waker)>,
     stream_listeners: Mutex<HashMap<StreamToken, StreamListener>>,
 }
@@ -72,7 +72,7 @@ impl Inboxes {
         Ok(Self {
             shared,
             extensions,
-            window_withdrawer: OnceLock::new(),
+            window_restorer: OnceLock::new(),
             workers: workers.collect::<io::Result<_>>()?,
             stream_listeners: Mutex::default(),
         })
@@ -90,8 +90,8 @@ impl Inboxes {
     }
 
     pub fn wrap_destination(&self, socket: std::net::TcpStream) -> Socket {
-        match self.window_withdrawer.get() {
-            Some(withdrawer) => withdrawer.wrap_socket(socket),
+        match self.window_restorer.get() {
+            Some(restorer) => restorer.wrap_socket(socket),
             None => Arc::new(LinuxSocket(socket)),
         }
     }

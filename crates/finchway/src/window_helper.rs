@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use finchway_transport::window_withdrawal::serve_calls;
+use finchway_transport::window_restoration::serve_calls;
 
 /// A helper without the capability runs too, so that the exit's `status` shows the kernel's error.
 pub fn run_window_helper() -> Result<()> {

@@ -66,7 +66,7 @@ struct End {
     rejects_buffer_locks: bool,
     /// What `SO_RCVBUF` reports once an option has changed it. It does not limit `unread`.
     receive_buffer_size: Option<usize>,
-    can_withdraw_window: bool,
+    can_restore_window: bool,
     has_changed_window: bool,
     is_lent: bool,
     queue_delay: Duration,
@@ -163,8 +163,8 @@ impl Wire {
     }
 
     #[cfg(test)]
-    pub fn allow_window_withdrawal(&self, side: usize, is_allowed: bool) {
-        self.0.lock()[side].can_withdraw_window = is_allowed;
+    pub fn allow_window_restoration(&self, side: usize, is_allowed: bool) {
+        self.0.lock()[side].can_restore_window = is_allowed;
     }
 
     #[cfg(test)]
@@ -379,15 +379,15 @@ impl SocketIo for MemorySocket {
         self.access_end(|end, _| Ok(end.get_receive_buffer_size()))
     }
 
-    fn can_withdraw_window(&self) -> bool {
-        self.access_end(|end, _| end.can_withdraw_window)
+    fn can_restore_window(&self) -> bool {
+        self.access_end(|end, _| end.can_restore_window)
     }
 
     fn start_window_restoration(&self, _window_bytes: usize) -> bool {
         self.access_end(|end, _| {
-            end.has_changed_window = end.can_withdraw_window;
-            end.has_event |= end.can_withdraw_window;
-            end.can_withdraw_window
+            end.has_changed_window = end.can_restore_window;
+            end.has_event |= end.can_restore_window;
+            end.can_restore_window
         })
     }
 

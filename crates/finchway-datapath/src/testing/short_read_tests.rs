@@ -26,7 +26,7 @@ fn downloads_with_short_reads_are_complete_in_both_privilege_modes() {
         for ((_, server), &interval) in case.network.servers.iter_mut().zip(&intervals) {
             let (index, side) = server.locate_peer();
             case.network.wires[index].set_mark_interval(side, interval);
-            case.network.wires[index].allow_window_withdrawal(side, has_privilege);
+            case.network.wires[index].allow_window_restoration(side, has_privilege);
             case.network.wires[index].set_capacity(60_000);
             // A server that has sent its end of file is no longer paced.
             server.write_limit = DOWNLOAD_BYTES;

@@ -32,7 +32,7 @@ use crate::{
     linux_socket::LinuxSocket,
     metrics::MetricsCollector,
     tls::TlsStream,
-    window_withdrawal::{WindowPrivilege, WindowWithdrawer, WithdrawalStatus},
+    window_restoration::{RestorationStatus, WindowPrivilege, WindowRestorer},
     worker::Worker,
 };
 
@@ -165,11 +165,11 @@ impl DataPath {
         ))
     }
 
-    /// Lets the workers withdraw the windows of destinations that connect from now on. A process without
+    /// Lets the workers restore the windows of destinations that connect from now on. A process without
     /// `CAP_NET_ADMIN` asks the helper. Later calls have no effect.
-    pub fn enable_window_withdrawal(&self) -> io::Result<()> {
+    pub fn enable_window_restoration(&self) -> io::Result<()> {
         let inboxes = &self.0.inboxes;
-        if inboxes.window_withdrawer.get().is_none() {
+        if inboxes.window_restorer.get().is_none() {
             let weak_inboxes = Arc::downgrade(inboxes);
             // The stream may have moved to another worker in the meantime.
             let rearm_socket = move |descriptor| {
@@ -178,22 +178,20 @@ impl DataPath {
                 }
             };
             let privilege = WindowPrivilege::select_source();
-            _ = (inboxes.window_withdrawer).set(WindowWithdrawer::start(privilege, rearm_socket)?);
+            _ = (inboxes.window_restorer).set(WindowRestorer::start(privilege, rearm_socket)?);
         }
         Ok(())
     }
 
-    /// Returns `None` before [`Self::enable_window_withdrawal`].
-    pub fn get_withdrawal_status(&self) -> Option<WithdrawalStatus> {
-        Some(self.0.inboxes.window_withdrawer.get()?.get_status())
+    /// Returns `None` before [`Self::enable_window_restoration`].
+    pub fn get_restoration_status(&self) -> Option<RestorationStatus> {
+        Some(self.0.inboxes.window_restorer.get()?.get_status())
     }
 
     /// Returns the handshake's window for a destination behind the downlink.
     pub fn select_initial_window(&self) -> crate::InitialWindow {
-        match self.0.inboxes.window_withdrawer.get() {
-            Some(withdrawer) if withdrawer.can_withdraw_windows() => {
-                crate::InitialWindow::FirstFlight
-            }
+        match self.0.inboxes.window_restorer.get() {
+            Some(restorer) if restorer.can_restore_windows() => crate::InitialWindow::FirstFlight,
             _ => crate::InitialWindow::TwoFlights,
         }
     }

@@ -6,7 +6,7 @@ use finchway_config::{Rate, Size, TimeSpan};
 use finchway_directory::{DirectoryStatus, GuardShortfall, PublisherStatus, WeightLimit};
 use finchway_metrics::Metrics;
 use finchway_relay::{AdmissionStatus, RelayStatus};
-use finchway_transport::window_withdrawal::{WindowPrivilege, WithdrawalStatus};
+use finchway_transport::window_restoration::{RestorationStatus, WindowPrivilege};
 
 use super::{
     ClientDaemonStatus, StatusDetails, StatusReport,
@@ -202,11 +202,11 @@ fn append_relay_rows(rows: &mut Vec<Row>, relay: &RelayStatus) {
         );
         rows.push(Row::new("Recent lookups", text));
     }
-    let withdrawal = relay
-        .window_withdrawal
+    let restoration = relay
+        .window_restoration
         .as_ref()
         .filter(|_| relay.roles.exit);
-    rows.extend(withdrawal.map(create_withdrawal_row));
+    rows.extend(restoration.map(create_restoration_row));
     if let Some(quota) = relay.quota {
         let limit = Size(quota.limit_bytes);
         let percent = 100.0 * quota.used_bytes as f64 / quota.limit_bytes.max(1) as f64;
@@ -246,8 +246,8 @@ fn create_claim_row(publisher: &PublisherStatus) -> Row {
         .warn_if(publisher.weight_limits.contains(&WeightLimit::TestResult))
 }
 
-fn create_withdrawal_row(status: &WithdrawalStatus) -> Row {
-    let count = status.withdrawal_count;
+fn create_restoration_row(status: &RestorationStatus) -> Row {
+    let count = status.restoration_count;
     let text = match (&status.error, &status.privilege) {
         (Some(error), _) => {
             format!("unavailable, so streams that wake together wait longer ({error})")

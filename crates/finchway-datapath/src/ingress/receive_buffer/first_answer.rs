@@ -12,7 +12,7 @@ impl ReceiveBuffer {
     /// Returns the advertised window, unless the buffer keeps its size. Only the privilege undoes what a smaller
     /// buffer does to `rcv_ssthresh`. This sends no segment, which a server with SYN cookies would reset.
     pub fn limit_first_answer(&mut self, socket: &dyn SocketIo) -> Option<usize> {
-        if !socket.can_withdraw_window() || self.needs_restoration() || self.unread_bytes > 0 {
+        if !socket.can_restore_window() || self.needs_restoration() || self.unread_bytes > 0 {
             return None;
         }
         let window_bytes = match socket.read_receive_window().0 {

@@ -17,7 +17,7 @@ impl ReceiveBuffer {
     /// Only the privilege raises `rcv_ssthresh` again for a silent server. So a process without it locks a
     /// buffer only while the downlink drops segments, which that growth would sustain.
     pub(super) fn select_lock(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
-        let has_privilege = socket.can_withdraw_window();
+        let has_privilege = socket.can_restore_window();
         let is_locked = (has_privilege || self.is_congested)
             && !self.has_overflowed
             && !self.has_first_answer_limit();

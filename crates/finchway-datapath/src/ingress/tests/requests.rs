@@ -180,7 +180,7 @@ fn a_surge_builds_no_queue_after_the_privilege_is_lost() {
     let mut exit = Exit::with_privilege(true);
     let keys = [(); 300].map(|()| exit.send_request(10, ENDLESS));
     exit.run_for(20);
-    (keys.iter()).for_each(|&key| exit.streams[key].wire.allow_window_withdrawal(0, false));
+    (keys.iter()).for_each(|&key| exit.streams[key].wire.allow_window_restoration(0, false));
     let max_queue = exit.run_for(1000);
     assert!(max_queue < 40.0, "the downlink queued {max_queue} ms");
 }

@@ -18,7 +18,7 @@ use finchway_testnet::up::ManifestEntry;
 use finchway_transport::{
     Socket, SocketOption,
     tcp_info::read_tcp_info,
-    window_withdrawal::{HELPER_PATH, WindowPrivilege, WindowWithdrawer},
+    window_restoration::{HELPER_PATH, WindowPrivilege, WindowRestorer},
 };
 use rustix::{process::Signal, thread::move_into_link_name_space};
 use socket2::{Domain, Type};
@@ -41,9 +41,9 @@ const SYSTEM_CALLS: [&str; 4] = [
     "setsockopt:when=3",
 ];
 
-/// An exit's withdrawer, and the Unix socket that systemd would keep across the helper's restarts.
+/// An exit's restorer, and the Unix socket that systemd would keep across the helper's restarts.
 struct Fixture {
-    withdrawer: WindowWithdrawer,
+    restorer: WindowRestorer,
     returned_descriptors: mpsc::Receiver<RawFd>,
     listener: UnixListener,
     _directory: TempDir,
@@ -63,8 +63,7 @@ impl Fixture {
         let (sender, returned_descriptors) = mpsc::channel();
         let report_return = move |descriptor| _ = sender.send(descriptor);
         Self {
-            withdrawer: WindowWithdrawer::start(WindowPrivilege::Helper(path), report_return)
-                .unwrap(),
+            restorer: WindowRestorer::start(WindowPrivilege::Helper(path), report_return).unwrap(),
             returned_descriptors,
             listener,
             _directory: directory,
@@ -87,7 +86,7 @@ impl Fixture {
         socket.set_nodelay(true).unwrap();
         Connection {
             inode: rustix::fs::fstat(&socket).unwrap().st_ino,
-            socket: self.withdrawer.wrap_socket(socket),
+            socket: self.restorer.wrap_socket(socket),
             server: set_timeouts(listener.accept().unwrap().0),
         }
     }
@@ -123,7 +122,7 @@ impl Fixture {
 
     fn wait_for_error(&self, expected: &str) {
         wait_until(expected, || {
-            (self.withdrawer.get_status().error).is_some_and(|error| error.contains(expected))
+            (self.restorer.get_status().error).is_some_and(|error| error.contains(expected))
         });
     }
 }
@@ -221,12 +220,12 @@ fn silent_server_sees_the_window_that_the_helper_has_restored() {
             server.shutdown(Shutdown::Write).unwrap();
             assert_eq!(read_until_end(&mut server), (b"request".to_vec(), Ok(())));
         }
-        assert!(fixture.withdrawer.get_status().withdrawal_count >= 2);
+        assert!(fixture.restorer.get_status().restoration_count >= 2);
     });
 }
 
 #[test]
-fn firewall_that_drops_a_restoration_ends_withdrawals() {
+fn firewall_that_drops_a_restoration_ends_the_privilege() {
     run_in_namespaces(|| {
         let fixture = Fixture::new();
         let _helper = fixture.start_helper(Command::new(FINCHWAY));
@@ -237,10 +236,10 @@ fn firewall_that_drops_a_restoration_ends_withdrawals() {
         let socket = connection.socket;
         wait_until("the status names the firewall", || {
             socket.start_window_restoration(RESTORED_BYTES);
-            (fixture.withdrawer.get_status().error).is_some_and(|error| error.contains("firewall"))
+            (fixture.restorer.get_status().error).is_some_and(|error| error.contains("firewall"))
         });
         wait_until("the socket is back", || !socket.is_changing_window());
-        assert!(!socket.can_withdraw_window());
+        assert!(!socket.can_restore_window());
     });
 }
 
@@ -307,7 +306,7 @@ fn paused_or_dead_helper_holds_up_only_the_socket_of_its_call() {
 
         let _successor = fixture.start_helper(Command::new(FINCHWAY));
         wait_until("both windows can be restored", || {
-            first.socket.can_withdraw_window() && second.socket.can_withdraw_window()
+            first.socket.can_restore_window() && second.socket.can_restore_window()
         });
         assert!(!first.socket.has_changed_window());
     });
@@ -319,7 +318,7 @@ fn helper_that_is_paused_between_calls_gets_no_socket() {
         let fixture = Fixture::new();
         let socket = fixture.connect_server().socket;
         let helper = fixture.start_helper(Command::new(FINCHWAY));
-        wait_until("the helper answers", || socket.can_withdraw_window());
+        wait_until("the helper answers", || socket.can_restore_window());
         send_signal(helper.get_pid(), Signal::STOP);
         wait_until("the helper is paused", || {
             let status = std::fs::read_to_string(format!("/proc/{}/status", helper.get_pid()));
@@ -335,11 +334,11 @@ fn helper_without_the_capability_reports_the_kernels_error() {
     let fixture = Fixture::new();
     let _helper = fixture.start_helper(create_unprivileged_command());
     fixture.wait_for_error("Operation not permitted");
-    assert!(!fixture.connect_server().socket.can_withdraw_window());
+    assert!(!fixture.connect_server().socket.can_restore_window());
 }
 
 #[test]
-fn status_shows_whether_an_exit_can_withdraw_windows() {
+fn status_shows_whether_an_exit_can_restore_windows() {
     run_in_namespaces(|| {
         run_script("mount -t tmpfs tmpfs /run");
         let testnet = Testnet::start_minimal();

@@ -14,14 +14,14 @@ use std::{
 use finchway_datapath::{SocketIo, SocketOption};
 use finchway_scheduler::TcpSample;
 
-use super::{WindowWithdrawer, repair::UNCHANGED_WINDOW};
+use super::{WindowRestorer, repair::UNCHANGED_WINDOW};
 use crate::linux_socket::LinuxSocket;
 
 /// One allocation, since each is a cache miss at a busy exit.
 #[derive(Debug)]
 pub(super) struct LendableSocket {
     this: Weak<Self>,
-    withdrawer: WindowWithdrawer,
+    restorer: WindowRestorer,
     socket: LinuxSocket,
     is_lent: AtomicBool,
     /// The result of the latest change.
@@ -49,10 +49,10 @@ impl WindowChange {
 }
 
 impl LendableSocket {
-    pub fn new(socket: TcpStream, withdrawer: WindowWithdrawer) -> Arc<Self> {
+    pub fn new(socket: TcpStream, restorer: WindowRestorer) -> Arc<Self> {
         Arc::new_cyclic(|this| Self {
             this: this.clone(),
-            withdrawer,
+            restorer,
             socket: LinuxSocket(socket),
             is_lent: AtomicBool::new(false),
             has_succeeded: AtomicBool::new(false),
@@ -69,7 +69,7 @@ impl LendableSocket {
             window_bytes: window_bytes.try_into().unwrap_or(UNCHANGED_WINDOW),
             requested_at: Instant::now(),
         };
-        (self.withdrawer.changes.send(change)).expect("the thread outlives its senders");
+        (self.restorer.changes.send(change)).expect("the thread outlives its senders");
         true
     }
 
@@ -82,12 +82,12 @@ impl LendableSocket {
 }
 
 impl SocketIo for LendableSocket {
-    fn can_withdraw_window(&self) -> bool {
-        self.withdrawer.can_withdraw_windows() && !self.is_changing_window()
+    fn can_restore_window(&self) -> bool {
+        self.restorer.can_restore_windows() && !self.is_changing_window()
     }
 
     fn start_window_restoration(&self, window_bytes: usize) -> bool {
-        self.withdrawer.is_available() && self.start_change(window_bytes)
+        self.restorer.is_available() && self.start_change(window_bytes)
     }
 
     fn is_changing_window(&self) -> bool {

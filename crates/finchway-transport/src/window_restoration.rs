@@ -79,18 +79,18 @@ impl WindowPrivilege {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct WithdrawalStatus {
+pub struct RestorationStatus {
     pub privilege: WindowPrivilege,
     /// Why the latest call has failed. No buffer is shrunk below two first flights until a probe succeeds.
     pub error: Option<String>,
-    /// Counts restorations. Its name is part of the status format.
-    pub withdrawal_count: u64,
+    #[serde(rename = "withdrawal_count")]
+    pub restoration_count: u64,
 }
 
 /// The handle of the thread that restores windows. That thread ends when the last clone and the last
 /// wrapped socket are dropped.
 #[derive(Clone, Debug)]
-pub struct WindowWithdrawer {
+pub struct WindowRestorer {
     changes: Sender<WindowChange>,
     state: Arc<SharedState>,
 }
@@ -102,10 +102,10 @@ struct SharedState {
     /// The latest restoration did not reach its socket, so no further window may be narrowed.
     has_dropped_challenge: AtomicBool,
     error: Mutex<Option<String>>,
-    withdrawal_count: AtomicU64,
+    restoration_count: AtomicU64,
 }
 
-impl WindowWithdrawer {
+impl WindowRestorer {
     /// `report_return` gets the descriptor of each socket whose restoration has ended.
     pub fn start(
         privilege: WindowPrivilege,
@@ -117,7 +117,7 @@ impl WindowWithdrawer {
             is_available: AtomicBool::new(false),
             has_dropped_challenge: AtomicBool::new(false),
             error: Mutex::new(None),
-            withdrawal_count: AtomicU64::new(0),
+            restoration_count: AtomicU64::new(0),
         });
         let caller = Caller {
             queue,
@@ -125,7 +125,7 @@ impl WindowWithdrawer {
             report_return: Box::new(report_return),
         };
         thread::Builder::new()
-            .name("window-withdrawal".to_owned())
+            .name("window-restoration".to_owned())
             .spawn(move || caller.serve_queue())?;
         Ok(Self { changes, state })
     }
@@ -135,15 +135,15 @@ impl WindowWithdrawer {
         LendableSocket::new(socket, self.clone())
     }
 
-    pub fn get_status(&self) -> WithdrawalStatus {
-        WithdrawalStatus {
+    pub fn get_status(&self) -> RestorationStatus {
+        RestorationStatus {
             privilege: self.state.privilege.clone(),
             error: (self.state.error.lock().clone()).or_else(|| {
                 self.state
                     .has_dropped_challenge()
                     .then(|| DROPPED_CHALLENGE_ERROR.to_owned())
             }),
-            withdrawal_count: self.state.withdrawal_count.load(Ordering::Relaxed),
+            restoration_count: self.state.restoration_count.load(Ordering::Relaxed),
         }
     }
 
@@ -151,7 +151,7 @@ impl WindowWithdrawer {
         self.state.is_available.load(Ordering::Relaxed)
     }
 
-    pub fn can_withdraw_windows(&self) -> bool {
+    pub fn can_restore_windows(&self) -> bool {
         self.is_available() && !self.state.has_dropped_challenge()
     }
 }
@@ -213,7 +213,7 @@ impl Caller {
         }
         match outcome {
             ChallengeOutcome::Answered => {
-                self.state.withdrawal_count.fetch_add(1, Ordering::Relaxed);
+                self.state.restoration_count.fetch_add(1, Ordering::Relaxed);
                 Ok(())
             }
             _ => Err(io::Error::other(format!(
