@@ -1,9 +1,14 @@
 //! One stay of a stream on a circuit.
 
-use std::{collections::VecDeque, net::IpAddr};
+use std::{
+    collections::VecDeque,
+    net::IpAddr,
+    time::{Duration, Instant},
+};
 
 use finchway_protocol::{
     message::{Message, PayloadWriter, StreamId, StreamMessage},
+    probe::Prober,
     reason::ResetReason,
     stream::StreamReceiver,
 };
@@ -12,6 +17,9 @@ use crate::table::ChannelKey;
 
 /// With more probes in flight, a move resends some data that has arrived.
 const MAX_UNANSWERED_MARKS: usize = 4;
+
+/// A bulk window keeps its queue well below this, and a move still fits the rest of a second.
+const MAX_FIRST_DATA_WAIT: Duration = Duration::from_millis(500);
 
 /// What this end has sent on the circuit.
 pub(crate) enum AttachmentPhase {
@@ -43,6 +51,8 @@ pub(crate) struct Attachment {
     pub is_ready: bool,
     /// A receipt for the probe of that number shows that the peer has reached that offset.
     marks: VecDeque<(u64, u64)>,
+    /// If the stream's oldest unconfirmed data followed only other streams' bulk: its probe and its time.
+    first_data: Option<(u64, Instant)>,
 }
 
 impl Attachment {
@@ -64,6 +74,7 @@ impl Attachment {
             is_reset_by_peer: false,
             is_ready: false,
             marks: VecDeque::new(),
+            first_data: None,
         }
     }
 
@@ -132,8 +143,19 @@ impl Attachment {
         })
     }
 
-    /// Records that the data below `offset` precedes the probe `probe_number`.
-    pub fn add_mark(&mut self, probe_number: u64, offset: u64) {
+    /// Returns whether the stream's data has long waited behind the bulk of other streams.
+    pub fn is_behind_uploads(&self, prober: &Prober, now: Instant) -> bool {
+        self.first_data.is_some_and(|(probe_number, sent_at)| {
+            prober.get_answered_probe_count() < probe_number && now - sent_at > MAX_FIRST_DATA_WAIT
+        })
+    }
+
+    /// Records that the data below `offset` precedes the next probe.
+    pub fn add_mark(&mut self, prober: &Prober, offset: u64, now: Instant) {
+        let probe_number = prober.get_next_probe_number();
+        if self.marks.is_empty() {
+            self.first_data = prober.has_unconfirmed_bulk().then_some((probe_number, now));
+        }
         let is_full = self.marks.len() == MAX_UNANSWERED_MARKS;
         self.marks
             .pop_back_if(|mark| is_full || mark.0 == probe_number);

@@ -469,9 +469,7 @@ fn move_is_not_reported_while_its_request_waits_for_the_clients_uplink() {
     assert_eq!(case.client.streams[0].last_event, Some(StreamEvent::Opened));
 }
 
-/// Known issue: an upload stays on its circuit, whose cells no relay can reorder.
 #[test]
-#[should_panic(expected = "no byte of the upload has arrived")]
 fn upload_that_starts_behind_the_queue_of_another_progresses_or_is_reported() {
     let mut case = open_uploads_behind_slow_guard(2, 1 << 20);
     get_application(&mut case).write_limit = 24_000;

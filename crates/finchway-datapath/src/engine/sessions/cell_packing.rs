@@ -306,7 +306,7 @@ impl Sessions {
         {
             let update = client.record_sent(context.now, context.suspended_duration);
             context.effects.extend(update.map(Effect::Stream));
-            self.mark_sent_data(key, forwarder);
+            self.mark_sent_data(key, forwarder, context.now);
         }
         self.mark_confirmation(key, forwarder);
         // With this much left, the stream neither reads nor ends before its next cell.

@@ -1,5 +1,7 @@
 //! The client's side of opening and resuming a stream.
 
+use std::time::Instant;
+
 use finchway_protocol::{
     ProtocolError,
     message::{OpenRequest, ResumePoint, StreamId, StreamMessage, StreamToken},
@@ -130,7 +132,12 @@ impl Sessions {
     }
 
     /// Relates the data sent so far to the circuit's probes, so that a move need not repeat it.
-    pub(super) fn mark_sent_data(&mut self, key: StreamKey, forwarder: &mut Forwarder) {
+    pub(super) fn mark_sent_data(
+        &mut self,
+        key: StreamKey,
+        forwarder: &mut Forwarder,
+        now: Instant,
+    ) {
         let stream = &mut *self.streams[key];
         if let (Side::Client(client), Some(attachment)) = (&mut stream.side, &mut stream.attachment)
             && let Some(multiplexer) = forwarder.get_multiplexer(attachment.channel)
@@ -143,10 +150,7 @@ impl Sessions {
             {
                 client.raise_confirmed_offset(offset);
             }
-            attachment.add_mark(
-                prober.get_next_probe_number(),
-                stream.sender.get_next_offset(),
-            );
+            attachment.add_mark(prober, stream.sender.get_next_offset(), now);
         }
     }
 
@@ -182,7 +186,9 @@ impl Sessions {
             !is_move_unsent && prober.has_bulk_queue(context.now - 2 * link_delay),
             last_bulk_input_at,
             stream.sender.get_unsent_bytes(),
-            client.is_awaiting_confirmation() || is_behind_downloads,
+            client.is_awaiting_confirmation()
+                || is_behind_downloads
+                || attachment.is_behind_uploads(prober, context.now),
         ) {
             context
                 .effects
@@ -202,7 +208,7 @@ impl Sessions {
     }
 
     fn prepare_move(&mut self, key: StreamKey, forwarder: &mut Forwarder, context: &mut Context) {
-        self.mark_sent_data(key, forwarder);
+        self.mark_sent_data(key, forwarder, context.now);
         let stream = &mut *self.streams[key];
         let (Side::Client(client), Some(attachment)) = (&mut stream.side, &stream.attachment)
         else {
