@@ -31,6 +31,8 @@ All figures are longest gaps in virtual time on Linux 6.12, one per seed, unless
    The client says so in the circuit's first request. The exit then also declares first flights as bulk, which would otherwise pass the client's `Rate` frames and overflow its FIFO.
 4. **Such a client reports a stall 0.75 s later.**
 
+The last two, and the client's line in the second, [let far ends link sessions](bugs/n-overload-bit-links-sessions.md), and are gone. [Small first cells](#small-cells-without-a-signal-from-the-client) replace them. The figures before that section include them.
+
 Stream windows were no alternative to the first: 160 streams with 1 kB each already queue 0.9 s. Neither were smaller hop windows, which every fast circuit would pay for.
 
 ## Steps and wrong guesses
@@ -79,6 +81,32 @@ Each part by itself, on one seed of an earlier build with switches:
 **Costs.** Four loops of transfers over 300 ms (`shared-transfers:long-path`) moved 26.2, 30.8 and 29.6 Mbit/s, against 27.5, 30.9 and 31.5. Twenty uploads lost 7% in their first 10 s, and 500 downloads moved 18 to 35 Mbit/s in their first 2 s, against 33.
 A page of `many-hosts` took 4.3 s instead of 4.0, and `page-load` and `no-credentials` did not change (one seed each). CPU time was not measured. A circuit with one stream does the same work as before.
 
+## Small cells without a signal from the client
+
+Without the bit, `separate` was back at 9 to 10 s. Each option below uses only what one circuit's ends know, or stays between the client and its guard. Longest gap in s, on Linux 6.12:
+
+| Option | Gap |
+|---|---|
+| A bulk circuit always tolerates a gap of 1.2 s | 12 |
+| Stalls come 1.5 s later. This stands for a frame in which the guard says that it still has the circuit's cells | 5.1, 6.6 |
+| That, and the guard treats first flights as bulk while the client's `Rate` is under 16 kB/s for each flow | 4.6, 7.3 |
+| That, and the floor never passes the `Rate` | 2.1, 4.5 |
+| Small bulk cells for a circuit's first 200 kB | 4.2 |
+| For its first 100 kB, with the guard's rule | 0.9, 4.3 |
+| For its first 100 kB, also in the low-rate first flight | 2.6, 1.0 |
+| **Small bulk cells for the first 96 KiB, but large ones for the 4 KiB that a move repeats** | 2.4, 1.0, 1.2; with the receipt below 1.0, 4.1 |
+| That, and also small ones for a transfer that has moved | 1.1, 0.9, 1.2 |
+| The chosen one with the guard's rule | 1.3, 0.9, 0.9 |
+
+We had expected needless moves to be the whole cause. But 80 large cells take 0.9 s of this line, and without any early move the gaps were still 2 s. The far end used small cells only until its first grant,
+which shows nothing: the middle grants at once, because the guard's initial window takes the cells. The gaps of 4 s came after a needless move, whose 4 KiB of repeated data took nine turns of the floor in small cells.
+
+A receipt for the first 32 KiB ends the small cells earlier, which helps a sender that is its own bottleneck. A shared circuit is exempt, since its window selects the size; without that exemption, `service-short-transfers` lost 10 to 30% on three seeds.
+The guard's rule was not kept, because a 16 KiB burst would lose its priority on that line. Small cells after a transfer's move were not kept, because every failover would pay for them.
+
+Cost: up to 64 KiB more of a circuit's first transfer travel in small cells, which adds about 7 kB, 96 cells and one receipt. CPU time was not measured.
+`download_uses_large_cells_only_once_grants_can_show_the_rate_of_its_last_hop` failed with the former limit of 32 KiB.
+
 ## What stands in the way
 
 - **Single runs still exceed a second.** The 1.43 s was not traced. In `slow-guards`, the first answers wait in both directions at a guard that has just started to send.
@@ -88,6 +116,5 @@ A page of `many-hosts` took 4.3 s instead of 4.0, and `page-load` and `no-creden
 - **Other relays' turns look like a queue.** In `service-short-transfers`, whose six relays are saturated, short transfers fell from 4.1, 2.8 and 3.0 Mbit/s to 3.2, 1.4 and 1.9. The other client's transfers took most of that, and the slowest request
   fell from 0.59-0.72 to 0.38-0.57 s. Part of the loss may be the weight that each avoided move would have gained.
 - **A circuit with one stream still queues 100 kB.** That is the wait in `cancellation` and `download-then-reset`. A window there would cost every download of a busy relay a receipt for each few cells.
-- **First flights come before any signal.** In `separate`, the first dozen streams send 14 kB each in large low-rate cells, which is 0.9 s of the line.
+- **First flights come before any signal.** In `separate`, each new stream sends 14 kB in large low-rate cells, which delays the next ones' opens. Those then move in vain. We suspect that the remaining gaps of 2 to 4 s follow a return behind the stale cells.
 - **A far end of 0.4.0 keeps no window**, so a crowd's downloads wait behind its 100 kB, on one circuit.
-- **Many first flights at an exit's uplink.** In `shared-transfers:crowded`, the exit has the first bytes of all 50 uploads at once, but the last server gets its first after 1.4 s, as before. Not traced further.

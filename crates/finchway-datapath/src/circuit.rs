@@ -8,5 +8,6 @@ pub(crate) mod channel;
 pub(crate) mod input_filter;
 pub(crate) mod monitor;
 pub(crate) mod multiplexer;
+pub(crate) mod path_speed;
 pub(crate) mod send_queue;
 mod stall_limit;

@@ -293,7 +293,7 @@ impl Channel {
             _ => Duration::ZERO,
         };
         if let Some(multiplexer) = self.get_multiplexer() {
-            multiplexer.last_credit_wait = Some(blocked_duration);
+            multiplexer.path_speed.record_grant(blocked_duration);
         }
         self.credit.add_grant(byte_count);
     }

@@ -26,6 +26,7 @@ use crate::{
         bulk_window::{BulkWindow, CROWD_WINDOW_BYTES},
         input_filter::{InputFilter, UNREQUESTED_PROBE_BURST},
         monitor::Monitor,
+        path_speed::PathSpeed,
         send_queue::SendQueue,
     },
     stream::{registry::RecentCompletions, token_scope::TokenScope},
@@ -134,8 +135,7 @@ pub(crate) struct Multiplexer {
     pub last_used_at: Instant,
     /// Unlike `last_used_at`, this ignores cells with only probes and receipts.
     last_stream_cell_at: Instant,
-    /// How long the circuit was blocked before its latest grant, if it has had one.
-    pub last_credit_wait: Option<Duration>,
+    pub path_speed: PathSpeed,
     pub token_scope: TokenScope,
     /// Present at a client if a later hop is smaller than the guard.
     pub low_rate_load: Option<Box<CircuitLoad>>,
@@ -172,7 +172,7 @@ impl Multiplexer {
             early_cells: is_client.then(Vec::new),
             last_used_at: now,
             last_stream_cell_at: now,
-            last_credit_wait: None,
+            path_speed: PathSpeed::default(),
             token_scope: TokenScope::default(),
             low_rate_load: None,
             far_end_keys: None,
@@ -240,6 +240,12 @@ impl Multiplexer {
         {
             prober.require_probe();
         }
+        self.path_speed.record_bulk_cell(prober);
+    }
+
+    /// See [`PathSpeed::is_fast`]. A bulk window measures the path by itself.
+    pub fn is_path_fast(&self, is_bulk: bool) -> bool {
+        (self.path_speed).is_fast(is_bulk, self.bulk_window.is_some(), &self.monitor.prober)
     }
 
     pub fn is_window_full(&self) -> bool {

@@ -203,6 +203,32 @@ fn stop_sending_passes_a_full_bulk_window() {
 }
 
 #[test]
+fn download_uses_large_cells_only_once_grants_can_show_the_rate_of_its_last_hop() {
+    let mut case = Case::new(&mut Choices(&[]));
+    let uplink = case.network.nodes[1].shared.get_uplink();
+    uplink.set_bandwidth_rate(Some(50_000), case.network.now);
+    case.client
+        .open_stream(&mut case.network, EXIT, (1, 1 << 20));
+    let payload_shares = [[40_000, 90_000], [200_000, 250_000]].map(|byte_counts| {
+        let [before, after] = byte_counts.map(|byte_count| {
+            while get_application(&mut case).read_bytes < byte_count {
+                run_rounds(&mut case, 1);
+            }
+            run_rounds(&mut case, 2);
+            let statistics = case.network.nodes[1].shared.sum_statistics();
+            let read_bytes = get_application(&mut case).read_bytes;
+            (read_bytes, statistics.relayed_bytes)
+        });
+        (after.0 - before.0) as f64 / (after.1 - before.1) as f64
+    });
+    // A small cell has 464 bytes of payload, and a large one 2,000. Acknowledgements take 7%.
+    assert!(
+        payload_shares[0] < 0.88 && payload_shares[1] > 0.89,
+        "{payload_shares:?}"
+    );
+}
+
+#[test]
 fn transfer_progresses_each_second_among_short_requests_on_its_circuit() {
     for (node, transfer_sizes, request_sizes) in [
         (CLIENT, (1 << 20, 1), (12_000, 1)),

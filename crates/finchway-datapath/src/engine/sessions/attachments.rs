@@ -94,8 +94,9 @@ impl Sessions {
         // The receipt for a transfer's `Open` or `Opened` can return in a bulk cell.
         if is_transfer {
             (multiplexer.monitor.prober).expect_transfer(previous_gaps, now);
-            // In small cells, the repeated data would take many turns of a progress floor.
-            multiplexer.last_credit_wait.get_or_insert_default();
+        }
+        if self.streams[key].epoch > 0 {
+            (multiplexer.path_speed).record_move(is_transfer, &multiplexer.monitor.prober);
         }
         // The stream may have left a congested circuit, and then others follow it.
         if std::mem::take(&mut self.streams[key].traffic.was_sharing) {

@@ -27,10 +27,9 @@ use crate::{
     timer::TIMER_RESOLUTION,
 };
 
-/// With a smaller quantum, or a longer wait for credit, a stream would send fewer than about
-/// three large cells a second. It sends small ones, so that it still moves several times a second.
+/// With a smaller quantum, a stream would send fewer than about three large cells a second. It sends
+/// small ones, so that it still moves several times a second.
 const MIN_LARGE_CELL_QUANTUM: usize = CellSize::Large.to_bytes() * 2 / 3;
-const MAX_LARGE_CELL_CREDIT_WAIT: Duration = Duration::from_millis(1200);
 
 /// Bounds on the header of a stream's data, on all of its messages but the data, and on the messages
 /// of the circuit itself.
@@ -185,11 +184,8 @@ impl Sessions {
         };
         let queue = &multiplexer.send_queue;
         let small_payload_size = channel.onion.get_payload_size(CellSize::Small);
-        // Only the first grant shows whether a later hop is crowded, and it cannot split the cells.
-        let is_path_fast = multiplexer.last_credit_wait.map_or_else(
-            || !context.scheduler.is_bulk(channel.flow, context.now),
-            |wait| wait <= MAX_LARGE_CELL_CREDIT_WAIT,
-        );
+        let is_path_fast =
+            multiplexer.is_path_fast(context.scheduler.is_bulk(channel.flow, context.now));
         let is_crowded =
             queue.count_round_turns() * (SHARE_UNIT + MAX_DATA_HEADER_BYTES) > small_payload_size;
         let is_large = self.fills_large_cell(
