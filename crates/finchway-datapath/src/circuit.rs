@@ -5,6 +5,7 @@ pub(crate) mod answer_surge;
 pub(crate) mod bulk_window;
 pub(crate) mod cell_queue;
 pub(crate) mod channel;
+pub(crate) mod deadline_sender;
 pub(crate) mod input_filter;
 pub(crate) mod monitor;
 pub(crate) mod multiplexer;

@@ -2,7 +2,11 @@
 //!
 //! A command for a link, circuit or stream that has closed does nothing.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    net::IpAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use finchway_protocol::{
     ProtocolError,
@@ -16,7 +20,7 @@ use finchway_protocol::{
 use finchway_scheduler::priority::{CircuitLoad, ClientShare};
 
 use crate::{
-    circuit::cell_queue::CellBatch,
+    circuit::{cell_queue::CellBatch, deadline_sender::DeadlineSource},
     history::ChannelName,
     memory::Permit,
     socket::Pacing,
@@ -191,6 +195,12 @@ pub(crate) enum WorkerCommand {
     TimeoutWarning {
         key: ChannelKey,
         is_active: bool,
+    },
+    /// A link on or behind the circuit's other channel is silent, or no longer is.
+    Deadline {
+        key: ChannelKey,
+        source: DeadlineSource,
+        deadline: Option<Instant>,
     },
     /// The heartbeat of the circuit's link toward the far end is overdue, or no longer is.
     NextHopSilent {

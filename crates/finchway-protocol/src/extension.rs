@@ -34,6 +34,8 @@ pub enum Extension {
     ConnectedAddress = 21,
     /// Of a link: [`Frame::MiddleSilent`](crate::frame::Frame::MiddleSilent).
     MiddleSilent = 26,
+    /// Of a link: [`Frame::Deadline`](crate::frame::Frame::Deadline).
+    Deadline = 27,
     /// Of a link: [`Frame::DeliveryRequest`](crate::frame::Frame::DeliveryRequest), and the answer to it.
     Delivery = 28,
 }
@@ -57,6 +59,7 @@ impl Extension {
             | Self::Deactivate
             | Self::Readmit
             | Self::MiddleSilent
+            | Self::Deadline
             | Self::Delivery => ExtensionScope::Link,
             Self::Busy => ExtensionScope::Join,
             Self::MoveRequest | Self::HiddenServices | Self::Datagrams | Self::ConnectedAddress => {

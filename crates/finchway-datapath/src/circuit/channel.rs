@@ -17,7 +17,10 @@ use finchway_protocol::{
 use finchway_scheduler::priority::{Backlog, FlowId};
 
 use crate::{
-    circuit::{cell_queue::CellQueue, multiplexer::Multiplexer, stall_limit::StallLimit},
+    circuit::{
+        cell_queue::CellQueue, deadline_sender::DeadlineSender, multiplexer::Multiplexer,
+        stall_limit::StallLimit,
+    },
     history::{CellDigests, ChannelName},
     ingress::Transfer,
     memory::{Charge, MemoryAccount, Permit},
@@ -43,6 +46,8 @@ pub(crate) struct Channel {
     pub charge: Charge,
     is_draining: bool,
     pub stall_limit: StallLimit,
+    /// `None` unless a link of the circuit has recently been silent.
+    pub deadline_sender: Option<Box<DeadlineSender>>,
     /// How long the channel waited for its latest write.
     last_wait: Duration,
 
@@ -118,6 +123,7 @@ impl Channel {
             charge: Charge::default(),
             is_draining: false,
             stall_limit: StallLimit::new(now),
+            deadline_sender: None,
             last_wait: Duration::ZERO,
             digests: CellDigests::default(),
             permit: None,
@@ -279,6 +285,7 @@ impl Channel {
             && !self.onion.has_expanded_keys()
             && !self.credit.exceeds_initial_window()
             && !self.stall_limit.is_pending()
+            && self.deadline_sender.is_none()
             && !matches!(self.standby_state, Some(StandbyState::AwaitingSlot { .. }))
             && self.deactivation_offset.is_none()
     }

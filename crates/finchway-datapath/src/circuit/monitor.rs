@@ -7,7 +7,9 @@ use std::{
 
 use finchway_protocol::{
     ProtocolError,
-    liveness::{NOTICE_PROBE_INTERVAL, ORDINARY_ROUND_TRIP, STALL_NOTICE_INTERVAL},
+    liveness::{
+        NOTICE_PROBE_INTERVAL, ORDINARY_ROUND_TRIP, STALL_NOTICE_INTERVAL, compute_deadline_lead,
+    },
     message::{CellContent, Message, MoveRequest, PayloadWriter},
     onion::CircuitToken,
     probe::{Prober, SlowdownAction, SlowdownDetector},
@@ -97,6 +99,8 @@ pub(crate) struct Monitor {
     /// When the latest notice arrived that found the circuit not suspect. After a cell that has shown
     /// the circuit to work, when the peer's next probe is due.
     notice_at: Instant,
+    /// When the circuit is torn down, unless the relays withdraw their report of a silent link.
+    deadline: Option<Instant>,
     remaining_notice_probes: u8,
     next_notice_probe_at: Instant,
     /// At a client: when it last sent data, unless data has arrived since.
@@ -139,6 +143,7 @@ impl Monitor {
             reported_round_trip: Duration::MAX,
             is_suspect: false,
             notice_at: now,
+            deadline: None,
             remaining_notice_probes: 0,
             next_notice_probe_at: now,
             request_sent_at: None,
@@ -271,6 +276,20 @@ impl Monitor {
                 self.next_notice_probe_at -= Duration::from_millis(lead_ms as u64);
             }
         }
+    }
+
+    pub fn set_deadline(&mut self, deadline: Option<Instant>) {
+        let lead = match self.min_round_trip {
+            Duration::MAX => Duration::ZERO,
+            round_trip => compute_deadline_lead(round_trip),
+        };
+        self.deadline = deadline.map(|time| time - lead);
+    }
+
+    /// Returns the relays' deadline, if that had passed at the last but one [`Self::handle_timeout`].
+    pub fn get_passed_deadline(&self) -> Option<Instant> {
+        self.deadline
+            .filter(|&time| time <= self.previously_checked_at)
     }
 
     pub fn record_sent_cell(&mut self, content: CellContent, now: Instant) {
@@ -464,7 +483,7 @@ impl Monitor {
             self.prober.is_stalled() && self.prober.get_teardown_time() > Some(self.checked_at);
         let next_check_at = self.checked_at + STALL_CHECK_INTERVAL;
         let check_at = is_searching.then_some(next_check_at);
-        let teardown_at = self.get_teardown_time().map(|time| {
+        let to_check_time = |time| {
             if time > self.checked_at {
                 time
             } else if time > self.previously_checked_at {
@@ -472,7 +491,7 @@ impl Monitor {
             } else {
                 next_check_at
             }
-        });
+        };
         [
             self.prober.poll_timeout(),
             self.slowdown.poll_timeout(),
@@ -480,7 +499,8 @@ impl Monitor {
             self.get_verification_time()
                 .filter(|&time| time > self.checked_at),
             check_at,
-            teardown_at,
+            self.get_teardown_time().map(to_check_time),
+            self.deadline.map(to_check_time),
         ]
         .into_iter()
         .flatten()
@@ -640,15 +660,6 @@ mod tests {
     fn pause_between_two_cells_of_a_slow_transfer_tears_nothing_down() {
         // The usual gap of 600 ms precedes the pause, and the receipt is queued behind the cells.
         assert!(compute_teardown_ms(80, 0, 2000) > 2000 + 600 + 2000);
-    }
-
-    /// A known issue. See `journal/bugs/f46-late-teardowns.md`.
-    #[test]
-    #[should_panic(expected = "P2")]
-    fn queued_cells_defer_no_teardown_beyond_five_seconds() {
-        // Short faults hold up the last cell, and then the `Destroy`.
-        let teardown_ms = compute_teardown_ms(80, 650, 2700);
-        assert!(teardown_ms < 5000, "P2: a teardown took {teardown_ms} ms");
     }
 
     #[test]

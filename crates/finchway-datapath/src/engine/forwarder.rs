@@ -4,6 +4,7 @@ mod activation;
 mod cells;
 mod circuit_setup;
 mod deactivation;
+mod deadlines;
 mod demotion;
 mod grants;
 mod stall_notices;

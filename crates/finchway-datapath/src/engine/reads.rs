@@ -12,7 +12,8 @@ use smallvec::SmallVec;
 
 use super::Engine;
 use crate::{
-    circuit::{cell_queue::MAX_BATCH_CELL_COUNT, channel::Origin},
+    circuit::{cell_queue::MAX_BATCH_CELL_COUNT, channel::Origin, deadline_sender::DeadlineSource},
+    link::LinkState,
     table::{ChannelKey, LinkKey},
 };
 
@@ -91,6 +92,21 @@ impl Engine {
                 self.sessions
                     .handle_stall_notice(key, &mut self.forwarder, &mut self.context);
             }
+            Frame::Deadline { delay_units, .. } => {
+                let deadline = self.links[self.forwarder[key].link].decode_deadline(delay_units);
+                self.forwarder.forward_deadline(
+                    key,
+                    DeadlineSource::Peer,
+                    deadline,
+                    &mut self.context,
+                );
+                self.sessions.handle_deadline(
+                    key,
+                    deadline,
+                    &mut self.forwarder,
+                    &mut self.context,
+                );
+            }
             Frame::MiddleSilent { is_silent, .. } => self.forwarder.report_silent_hop(
                 key,
                 HopRole::Middle,
@@ -162,6 +178,9 @@ impl Engine {
             self.close_link(key, TeardownReason::ProtocolViolation);
         } else if read_result.is_err() {
             self.close_link(key, TeardownReason::LinkClosed);
+        } else if (self.links.get(key)).is_some_and(LinkState::has_circuit_deadline) {
+            // A fault before the link's next visit would hold back the withdrawal.
+            self.maintain_link(key);
         }
         self.frame_buffer = plaintext;
         self.sessions

@@ -167,6 +167,10 @@ impl PeerLink {
                 bytes_per_second: choices.choose_size(64) as _,
                 burst_bytes: byte_count,
             },
+            9 if byte_count % 2 == 1 => Frame::Deadline {
+                circuit_id,
+                delay_units: (byte_count / 2) as u8,
+            },
             9 => Frame::Stall { circuit_id },
             10 => Frame::Cell {
                 circuit_id: CircuitId(0),

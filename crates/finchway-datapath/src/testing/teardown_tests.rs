@@ -31,6 +31,9 @@ fn apply_pauses(case: &mut Case, pauses: &[(usize, Range<u64>)], duration_ms: u6
         }
         run_in_steps(case, Duration::from_millis(10));
     }
+    // An idle end publishes its counts only once a second.
+    let workers = (case.network.nodes.iter_mut()).flat_map(|node| &mut node.workers);
+    workers.for_each(|worker| worker.engine.publish_counts());
 }
 
 fn count_teardowns(case: &Case, node: usize) -> u64 {
@@ -150,5 +153,70 @@ fn three_relays_that_fail_in_turn_tear_down_at_the_client_within_five_seconds() 
             count_teardowns(&case, CLIENT) > 0,
             "middle_ms {middle_ms}, guard_ms {guard_ms}"
         );
+    }
+}
+
+/// Returns a case whose transfer toward `receiver` has seconds of queue at `slow_relay`.
+fn start_queued_transfer(far_end: usize, receiver: usize, slow_relay: usize) -> Case {
+    let mut case = open_idle_stream(far_end, 1, (5_000_000, 5_000_000));
+    let uplink = case.network.nodes[slow_relay].shared.get_uplink();
+    uplink.set_bandwidth_rate(Some(12_000), case.network.now);
+    match receiver {
+        CLIENT => get_server(&mut case).write_limit = usize::MAX,
+        _ => get_application(&mut case).write_limit = usize::MAX,
+    }
+    run_in_steps(&mut case, SECOND);
+    case
+}
+
+#[test]
+fn queued_cells_defer_no_teardown_beyond_five_seconds() {
+    for (far_end, failed_node, slow_relay, receiver) in [
+        (EXIT, CLIENT, MIDDLE, EXIT),
+        (EXIT, EXIT, GUARD, CLIENT),
+        (ENDPOINT, GUARD, EXIT, ENDPOINT),
+        (ENDPOINT, ENDPOINT, GUARD, CLIENT),
+    ] {
+        // The relay holds back the `Destroy`, with one pause or with several short ones.
+        for periods in [&[2800..5000][..], &[700..1400, 2900..3600, 3600..5000]] {
+            let mut case = start_queued_transfer(far_end, receiver, slow_relay);
+            let mut pauses = vec![(failed_node, 0..5000)];
+            pauses.extend(periods.iter().map(|period| (slow_relay, period.clone())));
+            apply_pauses(&mut case, &pauses, 4900);
+            assert!(
+                count_teardowns(&case, receiver) > 0,
+                "failed_node {failed_node}, receiver {receiver}, periods {periods:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn withdrawn_deadline_does_not_shorten_the_next_tolerated_pause() {
+    for start_ms in (2200..4000).step_by(300) {
+        let mut case = start_queued_transfer(EXIT, CLIENT, GUARD);
+        let pauses = [(EXIT, 0..2000), (GUARD, start_ms..start_ms + 2000)];
+        apply_pauses(&mut case, &pauses, 7000);
+        assert_eq!(count_teardowns(&case, CLIENT), 0, "start_ms {start_ms}");
+    }
+}
+
+#[test]
+fn deferred_notice_and_three_relays_that_fail_in_turn_end_within_five_seconds() {
+    // The first pause causes a notice, so the guard defers that of the later faults.
+    for start_ms in (1000..3000).step_by(200) {
+        let mut case = open_idle_stream(EXIT, 1, (200, 200));
+        get_application(&mut case).write_limit = 200;
+        get_server(&mut case).write_limit = 200;
+        run_in_steps(&mut case, SECOND / 20);
+        let end_ms = start_ms + 4900;
+        let pauses = [
+            (EXIT, 0..900),
+            (EXIT, start_ms..end_ms),
+            (MIDDLE, start_ms + 1600..end_ms),
+            (GUARD, start_ms + 3200..end_ms),
+        ];
+        apply_pauses(&mut case, &pauses, end_ms);
+        assert!(count_teardowns(&case, CLIENT) > 0, "start_ms {start_ms}");
     }
 }

@@ -80,6 +80,13 @@ fn frames_match_their_vectors() {
             },
             "1a ac02 01",
         ),
+        (
+            Frame::Deadline {
+                circuit_id,
+                delay_units: 200,
+            },
+            "1b ac02 c8",
+        ),
         (Frame::DeliveryRequest, "1c"),
         (
             Frame::Delivered {

@@ -53,6 +53,7 @@ impl Forwarder {
     /// Returns the credit and memory of an idle channel, and closes one that nobody uses.
     pub fn maintain_channel(&mut self, key: ChannelKey, links: &mut Links, context: &mut Context) {
         self.send_due_stall_notice(key, links, context);
+        self.send_due_deadline(key, links, context);
         self.maintain_demotion(key, links, context);
         let Some(channel) = self.channels.get_mut(key) else {
             return;

@@ -308,6 +308,7 @@ impl Sessions {
         monitor.disarm_timer(time);
         if monitor.poll_timeout().is_some_and(|due_at| due_at <= now) {
             let dead_since = monitor.handle_timeout(now);
+            let deadline = monitor.get_passed_deadline();
             if monitor.needs_verified_standby(now)
                 && let Some(standby) = monitor.get_standby()
             {
@@ -321,7 +322,10 @@ impl Sessions {
                 let position = channel.onion.get_last_position().unwrap_or_default();
                 links[channel.link].read_probe_allowance(channel.get_circuit_id(), position)
             };
-            if dead_since.is_some_and(|time| now >= time + read_allowance()) {
+            if dead_since.is_some_and(|time| now >= time + read_allowance())
+                || deadline
+                    .is_some_and(|time| now >= time + links[channel.link].read_delay_allowance())
+            {
                 forwarder.tear_down_circuit(key, TeardownReason::ProbeTimeout, links, context);
             }
         }
@@ -387,6 +391,20 @@ impl Sessions {
 
     fn get_circuit_token(&self, key: ChannelKey, forwarder: &Forwarder) -> Option<CircuitToken> {
         forwarder.get(key)?.onion.get_token()
+    }
+
+    /// A circuit that ends here is torn down at `deadline`, whatever cells arrive until then.
+    pub fn handle_deadline(
+        &mut self,
+        key: ChannelKey,
+        deadline: Option<Instant>,
+        forwarder: &mut Forwarder,
+        context: &mut Context,
+    ) {
+        if let Some(monitor) = forwarder.get_monitor(key) {
+            monitor.set_deadline(deadline);
+            self.update_monitor(key, forwarder, context);
+        }
     }
 
     /// A circuit that ends here is torn down after a notice, unless a probe is answered.
