@@ -2,11 +2,7 @@
 //!
 //! A command for a link, circuit or stream that has closed does nothing.
 
-use std::{
-    net::IpAddr,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use finchway_protocol::{
     ProtocolError,
@@ -20,7 +16,7 @@ use finchway_protocol::{
 use finchway_scheduler::priority::{CircuitLoad, ClientShare};
 
 use crate::{
-    circuit::{cell_queue::CellBatch, deadline_sender::DeadlineSource},
+    circuit::{cell_queue::CellBatch, deadline_sender::DeadlineUpdate},
     history::ChannelName,
     memory::Permit,
     socket::Pacing,
@@ -197,11 +193,7 @@ pub(crate) enum WorkerCommand {
         is_active: bool,
     },
     /// A link on or behind the circuit's other channel is silent, or no longer is.
-    Deadline {
-        key: ChannelKey,
-        source: DeadlineSource,
-        deadline: Option<Instant>,
-    },
+    Deadline(ChannelKey, DeadlineUpdate),
     /// The heartbeat of the circuit's link toward the far end is overdue, or no longer is.
     NextHopSilent {
         key: ChannelKey,

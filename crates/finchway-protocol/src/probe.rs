@@ -42,7 +42,11 @@ const YOUNG_DURATION: Duration = Duration::from_millis(1500);
 /// Tolerates a pause of 2 s, and ends within 5 s of a fault whose stall notice took 2 s to arrive.
 const TEARDOWN_TIMEOUT: Duration = Duration::from_millis(2800);
 
-/// The part of that timeout which a pause of 2 s leaves for the round trip.
+/// Replaces that without a notice. Relays report failed links, so this covers only a circuit whose
+/// links work, and in whose round trip the lateness of all hosts adds up.
+const STALL_TEARDOWN_TIMEOUT: Duration = Duration::from_millis(4700);
+
+/// The part of [`TEARDOWN_TIMEOUT`] which a pause of 2 s leaves for the round trip.
 const COVERED_ROUND_TRIP: Duration = Duration::from_millis(750);
 
 /// On a path with a longer round trip, a teardown without a notice also waits for several loss recoveries.
@@ -453,7 +457,7 @@ impl Prober {
         let round_trip = self.round_trip.get_measured_mean().unwrap_or_default();
         Some(
             silent_since
-                + TEARDOWN_TIMEOUT
+                + STALL_TEARDOWN_TIMEOUT
                 + 4 * round_trip.saturating_sub(SLOW_ROUND_TRIP)
                 + compute_delay_allowance(round_trip),
         )

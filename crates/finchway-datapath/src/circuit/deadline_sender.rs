@@ -19,6 +19,16 @@ pub enum DeadlineSource {
     Peer,
 }
 
+/// What one channel of a forwarded circuit tells the other.
+#[derive(Clone, Copy, Debug)]
+pub struct DeadlineUpdate {
+    pub source: DeadlineSource,
+    /// `None` withdraws the previous one of `source`.
+    pub deadline: Option<Instant>,
+    /// The circuit sends bulk toward the silent link.
+    pub is_bulk: bool,
+}
+
 /// Merges the deadlines of both sources, and limits their rate, since every later hop sees them.
 pub(crate) struct DeadlineSender {
     deadlines: [Option<Instant>; 2],

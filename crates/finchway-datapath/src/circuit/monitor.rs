@@ -278,7 +278,10 @@ impl Monitor {
         }
     }
 
-    pub fn set_deadline(&mut self, deadline: Option<Instant>) {
+    pub fn set_deadline(&mut self, deadline: Option<Instant>, now: Instant) {
+        if deadline.is_some() && self.has_recent_request(now) {
+            self.prober.request_probe(now);
+        }
         let lead = match self.min_round_trip {
             Duration::MAX => Duration::ZERO,
             round_trip => compute_deadline_lead(round_trip),
@@ -286,9 +289,23 @@ impl Monitor {
         self.deadline = deadline.map(|time| time - lead);
     }
 
-    /// Returns the relays' deadline, if that had passed at the last but one [`Self::handle_timeout`].
+    /// The far end reports a lost answer over the standby, which may have failed too.
+    fn has_recent_request(&self, now: Instant) -> bool {
+        (self.request_sent_at).is_some_and(|time| now - time < MAX_REQUEST_AGE)
+    }
+
+    /// Returns the relays' deadline, or the end of a client's wait for a stalled circuit. A far end cannot
+    /// tell a slow client's line from a fault, nor can any end time a probe behind its own bulk cells.
+    fn get_deadline(&self) -> Option<Instant> {
+        let is_failing =
+            self.is_client && self.prober.is_stalled() && !self.prober.is_behind_bulk();
+        let stall_time = self.prober.get_teardown_time().filter(|_| is_failing);
+        self.deadline.into_iter().chain(stall_time).min()
+    }
+
+    /// Returns the deadline, if that had passed at the last but one [`Self::handle_timeout`].
     pub fn get_passed_deadline(&self) -> Option<Instant> {
-        self.deadline
+        self.get_deadline()
             .filter(|&time| time <= self.previously_checked_at)
     }
 
@@ -327,8 +344,7 @@ impl Monitor {
             }
             self.remaining_notice_probes -= 1;
             (self.is_suspect, self.next_notice_probe_at) = (true, now + NOTICE_PROBE_INTERVAL);
-            // The far end reports a lost answer over the standby, which may have failed too.
-            match (self.request_sent_at).is_some_and(|time| now - time < MAX_REQUEST_AGE) {
+            match self.has_recent_request(now) {
                 true => self.prober.request_probe(now),
                 false => self.prober.request_idle_probe(now),
             }
@@ -428,17 +444,9 @@ impl Monitor {
             .filter(|&time| time <= self.previously_checked_at)
     }
 
-    /// A far end cannot tell a slow client's line from a fault, nor can any end time a probe behind
-    /// its own bulk cells. They also need a relay's notice.
-    pub fn get_teardown_time(&self) -> Option<Instant> {
-        let is_failing =
-            self.is_client && self.prober.is_stalled() && !self.prober.is_behind_bulk();
-        let notice_time = self
-            .prober
-            .get_notice_teardown_time(self.notice_at)
-            .filter(|_| self.is_suspect);
-        let stall_time = self.prober.get_teardown_time().filter(|_| is_failing);
-        notice_time.into_iter().chain(stall_time).min()
+    /// Returns when the probe that a stall notice has caused times out.
+    fn get_teardown_time(&self) -> Option<Instant> {
+        (self.prober.get_notice_teardown_time(self.notice_at)).filter(|_| self.is_suspect)
     }
 
     pub fn take_round_trip_change(&mut self) -> Option<Duration> {
@@ -500,7 +508,7 @@ impl Monitor {
                 .filter(|&time| time > self.checked_at),
             check_at,
             self.get_teardown_time().map(to_check_time),
-            self.deadline.map(to_check_time),
+            self.get_deadline().map(to_check_time),
         ]
         .into_iter()
         .flatten()

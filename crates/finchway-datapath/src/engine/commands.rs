@@ -136,17 +136,10 @@ impl Engine {
             WorkerCommand::TimeoutWarning { key, is_active } => self
                 .forwarder
                 .send_timeout_warning(key, is_active, &mut self.links, &mut self.context),
-            WorkerCommand::Deadline {
-                key,
-                source,
-                deadline,
-            } => self.forwarder.update_deadline(
-                key,
-                source,
-                deadline,
-                &mut self.links,
-                &mut self.context,
-            ),
+            WorkerCommand::Deadline(key, update) => {
+                self.forwarder
+                    .update_deadline(key, update, &mut self.links, &mut self.context)
+            }
             WorkerCommand::NextHopSilent { key, is_silent } => self.forwarder.send_middle_silence(
                 key,
                 is_silent,

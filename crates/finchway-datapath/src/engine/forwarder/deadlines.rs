@@ -5,13 +5,13 @@
 
 use std::time::Instant;
 
-use finchway_protocol::frame::Frame;
+use finchway_protocol::{extension::Extension, frame::Frame};
 
 use super::Forwarder;
 use crate::{
     circuit::{
         channel::Role,
-        deadline_sender::{DeadlineSender, DeadlineSource},
+        deadline_sender::{DeadlineSender, DeadlineSource, DeadlineUpdate},
     },
     command::WorkerCommand,
     engine::{context::Context, links::Links},
@@ -35,29 +35,40 @@ impl Forwarder {
         deadline: Option<Instant>,
         context: &mut Context,
     ) {
-        if let Role::Forwarding(Address { worker, key }) = self.channels[key].role {
-            let command = WorkerCommand::Deadline {
-                key,
+        let channel = &self.channels[key];
+        if let Role::Forwarding(Address { worker, key }) = channel.role {
+            let update = DeadlineUpdate {
                 source,
                 deadline,
+                is_bulk: context.scheduler.is_bulk(channel.flow, context.now),
             };
-            context.send_command(worker, command);
+            context.send_command(worker, WorkerCommand::Deadline(key, update));
         }
     }
 
+    /// A peer without the extension gets a stall notice instead.
     pub fn update_deadline(
         &mut self,
         key: ChannelKey,
-        source: DeadlineSource,
-        deadline: Option<Instant>,
+        update: DeadlineUpdate,
         links: &mut Links,
         context: &mut Context,
     ) {
-        if let Some(channel) = self.channels.get_mut(key) {
+        let Some(channel) = self.channels.get_mut(key) else {
+            return;
+        };
+        if (links[channel.link].get_extensions()).contains(Extension::Deadline) {
             (channel.deadline_sender)
                 .get_or_insert_with(|| Box::new(DeadlineSender::new(context.now)))
-                .set_deadline(source, deadline);
+                .set_deadline(update.source, update.deadline);
             self.send_due_deadline(key, links, context);
+        } else if update.deadline.is_some() {
+            self.request_stall_notice(key, links, context);
+            // That end's probe is queued behind its bulk cells. If the link recovers, the probes of
+            // the other end show that sooner.
+            if update.is_bulk {
+                self.forward_stall_notice(key, context);
+            }
         }
     }
 

@@ -12,8 +12,7 @@ use crate::{
 };
 
 impl Forwarder {
-    /// Tells both ends of the link's forwarded circuits when its heartbeat becomes overdue. A circuit
-    /// that ends here has the link's own timeout.
+    /// Tells the clients of the link's circuits when its heartbeat becomes overdue, or no longer is.
     pub fn report_overdue_link(&mut self, link: LinkKey, links: &mut Links, context: &mut Context) {
         let Some(is_silent) = links[link].take_overdue_change(context.now) else {
             return;
@@ -31,17 +30,6 @@ impl Forwarder {
                     context.send_command(worker, command);
                 }
                 _ => self.report_silent_hop(key, HopRole::Guard, is_silent, links, context),
-            }
-            if is_silent && self.get_multiplexer(key).is_none() {
-                self.forward_stall_notice(key, context);
-                // If the link recovers, the other end's probes show that to an end whose own probe
-                // is queued behind its bulk cells.
-                if context
-                    .scheduler
-                    .is_bulk(self.channels[key].flow, context.now)
-                {
-                    self.request_stall_notice(key, links, context);
-                }
             }
         }
     }

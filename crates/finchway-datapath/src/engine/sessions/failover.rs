@@ -402,7 +402,7 @@ impl Sessions {
         context: &mut Context,
     ) {
         if let Some(monitor) = forwarder.get_monitor(key) {
-            monitor.set_deadline(deadline);
+            monitor.set_deadline(deadline, context.now);
             self.update_monitor(key, forwarder, context);
         }
     }
