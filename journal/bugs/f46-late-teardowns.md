@@ -83,3 +83,7 @@ Untried: cells state when they were sent, as heartbeats do, so that an old one d
 ## Cost
 
 Twice the heartbeats: by calculation 3.3 kbit/s on each idle link with circuits, and more wake-ups of an idle client. [The busy middle](f53-busy-and-random-networks.md), which is short of CPU, moved a quarter to a third less in single runs. A link survives 2.75 s of silence instead of 2.95. Stall notices may come every 3 s instead of 4.
+
+## Fixed: deadlines
+
+[Deadlines](../teardown-deadlines.md) replace the notices and their probes between new nodes. `queued_cells_defer_no_teardown_beyond_five_seconds` is now a test of whole engines, since an end alone cannot meet it.

@@ -264,9 +264,9 @@ impl Prober {
     }
 
     /// Takes the news that a link of the circuit has missed its heartbeat. That explains a long gap in
-    /// bulk input, so the stall needs no probe's timeout.
+    /// the input of a transfer, so the stall needs no probe's timeout. The sender of bulk has none.
     pub fn handle_silent_link(&mut self, now: Instant) {
-        if self.is_receiving_bulk()
+        if (self.is_receiving_bulk() || self.is_sending_bulk)
             && !self.is_stalled
             && now - self.last_input_at >= DEGRADED_TOLERATED_GAP
         {

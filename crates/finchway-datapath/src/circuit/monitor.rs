@@ -279,8 +279,11 @@ impl Monitor {
     }
 
     pub fn set_deadline(&mut self, deadline: Option<Instant>, now: Instant) {
-        if deadline.is_some() && self.has_recent_request(now) {
-            self.prober.request_probe(now);
+        if deadline.is_some() && self.is_client {
+            self.prober.handle_silent_link(now);
+            if self.has_recent_request(now) {
+                self.prober.request_probe(now);
+            }
         }
         let lead = match self.min_round_trip {
             Duration::MAX => Duration::ZERO,

@@ -24,7 +24,7 @@ use crate::{
     command::{CommandBatch, WorkerCommand},
 };
 
-fn create_case_without_extensions_at(node: usize) -> Case {
+pub(super) fn create_case_without_extensions_at(node: usize) -> Case {
     let mut case = Case::new(&mut Choices(&[]));
     case.network.nodes[node].settings.extensions = ExtensionSet::default();
     case.network.restart_node(node);

@@ -41,7 +41,15 @@ pub(super) fn open_idle_stream(
     circuit_count: usize,
     sizes: (usize, usize),
 ) -> Case {
-    let mut case = Case::new(&mut Choices(&[]));
+    open_idle_stream_in(Case::new(&mut Choices(&[])), far_end, circuit_count, sizes)
+}
+
+pub(super) fn open_idle_stream_in(
+    mut case: Case,
+    far_end: usize,
+    circuit_count: usize,
+    sizes: (usize, usize),
+) -> Case {
     for _ in 0..circuit_count {
         case.client.build_circuit(&mut case.network, far_end);
     }

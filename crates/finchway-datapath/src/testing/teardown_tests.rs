@@ -6,9 +6,11 @@ use finchway_protocol::hop::HopRole;
 
 use super::{
     case::Case,
+    extension_tests::create_case_without_extensions_at,
     network::{CLIENT, ENDPOINT, EXIT},
     stream_tests::{
-        GUARD, MIDDLE, SECOND, get_application, get_server, open_idle_stream, run_in_steps,
+        GUARD, MIDDLE, SECOND, get_application, get_server, open_idle_stream, open_idle_stream_in,
+        run_in_steps,
     },
 };
 
@@ -218,5 +220,21 @@ fn deferred_notice_and_three_relays_that_fail_in_turn_end_within_five_seconds() 
         ];
         apply_pauses(&mut case, &pauses, end_ms);
         assert!(count_teardowns(&case, CLIENT) > 0, "start_ms {start_ms}");
+    }
+}
+
+#[test]
+fn stall_notice_replaces_the_deadline_toward_a_node_without_that_extension() {
+    for old_node in [MIDDLE, EXIT, ENDPOINT] {
+        for (pauses, expects_teardown) in [
+            ([(GUARD, 0..5000), (EXIT, 2500..5000)], true),
+            ([(GUARD, 0..2000), (EXIT, 2500..4500)], false),
+        ] {
+            let case = create_case_without_extensions_at(old_node);
+            let mut case = open_idle_stream_in(case, ENDPOINT, 1, (200, 200));
+            apply_pauses(&mut case, &pauses, 4800);
+            let has_teardown = count_teardowns(&case, ENDPOINT) > 0;
+            assert_eq!(has_teardown, expects_teardown, "old_node {old_node}");
+        }
     }
 }

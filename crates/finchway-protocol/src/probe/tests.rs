@@ -103,7 +103,7 @@ fn sender_of_a_low_rate_cell_notices_its_loss() {
         assert_eq!(path.find_stall(1000), Some((sender, 155)));
         assert_eq!(
             path.ends[sender].get_teardown_time(),
-            Some(sent_at + TEARDOWN_TIMEOUT)
+            Some(sent_at + STALL_TEARDOWN_TIMEOUT)
         );
     }
 }
