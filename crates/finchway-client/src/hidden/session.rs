@@ -321,6 +321,7 @@ impl Session {
                 return lane.record_join(id, circuit, now);
             }
             CircuitUpdate::Health(health) => return circuit.health = health,
+            CircuitUpdate::SilentHop(position) => return circuit.silent_position = position,
             CircuitUpdate::Gateways(entries) if entries.is_empty() => {
                 return instance.is_stopping = true;
             }
@@ -407,8 +408,10 @@ impl Session {
         now: Instant,
     ) -> Result<(), StreamError> {
         let (node, view) = (&self.node, self.node.get_view()?);
-        let avoidance = Avoidance {
-            failed_hops: self.failed_hops.keys().copied().collect(),
+        let mut avoidance = Avoidance {
+            failed_hops: (self.failed_hops.keys().copied())
+                .chain(lane.iter_silent_hops())
+                .collect(),
             routes: lane
                 .iter_avoided_circuits()
                 .map(|circuit| circuit.route.clone())
@@ -435,6 +438,11 @@ impl Session {
         let (entry, gateway) = selection.ok_or(StreamError::Unreachable {
             role: HopRole::Gateway,
         })?;
+        // One relay can be the client's guard on one stalled route, and the service's on the other.
+        // Only another pairing of guard and group avoids it, so this group's routes count twice.
+        let same_group =
+            (lane.iter_avoided_circuits()).filter(|circuit| circuit.entry.group == entry.group);
+        (avoidance.routes).extend(same_group.map(|circuit| circuit.route.clone()));
         let route = node.select_client_route(&view, &self.path, &gateway, &avoidance)?;
         let mut identities = list_identities(&route.relays);
         identities.push(entry.gateway);

@@ -97,7 +97,7 @@ impl Instance {
             > self.entries.len()
     }
 
-    /// Prefers an entry that has not failed, and then one outside of `used_groups`. An entry for which
+    /// Prefers an entry that has not failed, and then one of the group that is rarest in `used_groups`. An entry for which
     /// `get_gateway` has no relay counts as failed.
     pub fn select_entry(
         &mut self,
@@ -130,7 +130,10 @@ impl Instance {
                     (
                         recent_time,
                         is_failing,
-                        used_groups.contains(&entry.group),
+                        used_groups
+                            .iter()
+                            .filter(|group| **group == entry.group)
+                            .count(),
                         failure_time.is_some(),
                         use_count,
                     )

@@ -7,6 +7,7 @@ use finchway_protocol::{
     extension::Extension,
     frame::CircuitPurpose,
     handshake::{OnionKey, OnionPublicKey, ServiceInitiator},
+    hop::HopRole,
     identity::Identity,
     message::ControlMessage,
     onion::Report,
@@ -30,6 +31,8 @@ pub enum CircuitUpdate {
     },
     JoinFailed(HopFailure),
     Health(CircuitHealth),
+    /// The position of the guard or vanguard whose heartbeat is overdue.
+    SilentHop(Option<usize>),
     Draining {
         position: usize,
     },
@@ -66,6 +69,7 @@ impl JoinTask {
             is_busy,
         });
         let (mut health, mut is_draining) = (CircuitHealth::Responsive, false);
+        let mut silent_hop = None;
         loop {
             tokio::select! {
                 event = circuit.receive_event() => match event {
@@ -78,6 +82,11 @@ impl JoinTask {
                 new_health = circuit.wait_for_health(move |new_health| new_health != health) => {
                     health = new_health;
                     report(CircuitUpdate::Health(health));
+                }
+                role = circuit.wait_for_silent_hop(silent_hop) => {
+                    silent_hop = role;
+                    let position = role.map(|role| usize::from(role != HopRole::Guard));
+                    report(CircuitUpdate::SilentHop(position));
                 }
                 Some(position) = circuit.wait_draining(), if !is_draining => {
                     is_draining = true;

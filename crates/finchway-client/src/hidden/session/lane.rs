@@ -16,7 +16,11 @@ use super::{CircuitId, Clock, FAILURE_MEMORY, Task, instance::Instance};
 use crate::{
     backoff::add_jitter,
     driver::CircuitLabel,
-    hidden::{client_routes::SECRET_HOP_COUNT, compute_build_delay, compute_retry_delay},
+    hidden::{
+        builder::HopFailure,
+        client_routes::{FailedHop, SECRET_HOP_COUNT},
+        compute_build_delay, compute_retry_delay,
+    },
 };
 
 /// A stream that ends sooner takes no second one of the service's listening circuits.
@@ -55,7 +59,9 @@ pub struct LaneCircuit {
     /// `None` during the build.
     handle: Option<Arc<Circuit>>,
     pub health: CircuitHealth,
-    /// A hop is shutting down, or the service has withdrawn the entry.
+    /// The position of the guard or vanguard whose heartbeat is overdue.
+    pub silent_position: Option<usize>,
+    /// A hop is shutting down or has failed, or the service has withdrawn the entry.
     pub is_obsolete: bool,
     start_time: Instant,
     _task: Task,
@@ -78,6 +84,7 @@ impl LaneCircuit {
             route,
             handle: None,
             health: CircuitHealth::Responsive,
+            silent_position: None,
             is_obsolete: false,
             start_time: now,
             _task: task,
@@ -104,10 +111,12 @@ impl LaneCircuit {
             + usize::from(self.entry.group == other.entry.group)
     }
 
+    fn has_stall(&self) -> bool {
+        matches!(self.health, CircuitHealth::Overdue | CircuitHealth::Stalled)
+    }
+
     fn is_sound(&self) -> bool {
-        self.get_open_handle().is_some()
-            && self.health != CircuitHealth::Stalled
-            && !self.is_obsolete
+        self.get_open_handle().is_some() && !self.has_stall() && !self.is_obsolete
     }
 }
 
@@ -211,6 +220,12 @@ impl Lane {
     }
 
     pub fn record_join(&mut self, id: CircuitId, handle: Arc<Circuit>, now: Instant) {
+        // The new circuit has answered where the standby of an overdue primary has not.
+        if self.has_overdue_primary() {
+            self.circuits[0].health = CircuitHealth::Stalled;
+            let others = self.circuits[1..].iter_mut();
+            others.for_each(|circuit| circuit.is_obsolete |= circuit.handle.is_some());
+        }
         if let Some(circuit) = self.get_circuit_mut(id) {
             circuit.handle = Some(handle);
             self.stall_timeout = MIN_STALL_TIMEOUT.max(2 * (now - circuit.start_time));
@@ -276,6 +291,7 @@ impl Lane {
         for circuit in &mut self.circuits {
             circuit.is_obsolete |= !instance.has_entry(&circuit.entry);
         }
+        self.give_up_silent_relays();
         // The sort is stable, so the primary changes only for a better circuit.
         self.circuits.sort_by_key(|circuit| {
             (
@@ -320,12 +336,42 @@ impl Lane {
         }
     }
 
+    pub fn iter_silent_hops(&self) -> impl Iterator<Item = FailedHop> {
+        (self.circuits.iter()).filter_map(|circuit| {
+            FailedHop::find(&circuit.route, HopFailure::at(circuit.silent_position?))
+        })
+    }
+
+    /// During a stall, no circuit or build through a silent guard or vanguard needs its own timeout.
+    fn give_up_silent_relays(&mut self) {
+        if !self.circuits.iter().any(LaneCircuit::has_stall) {
+            return;
+        }
+        let silent_relays = Vec::from_iter(
+            (self.circuits.iter())
+                .filter_map(|circuit| Some(circuit.route[circuit.silent_position?])),
+        );
+        self.circuits.retain_mut(|circuit| {
+            let secret_hops = &circuit.route[..SECRET_HOP_COUNT];
+            let is_silent = secret_hops
+                .iter()
+                .any(|relay| silent_relays.contains(relay));
+            circuit.is_obsolete |= is_silent && !circuit.has_stall();
+            !is_silent || circuit.handle.is_some()
+        });
+    }
+
     fn has_sound_primary(&self) -> bool {
         self.circuits.first().is_some_and(LaneCircuit::is_sound)
     }
 
     fn has_sound_pair(&self) -> bool {
-        self.circuits.get(1).is_some_and(LaneCircuit::is_sound)
+        self.has_sound_primary() && self.circuits.get(1).is_some_and(LaneCircuit::is_sound)
+    }
+
+    /// Returns whether a transfer has stalled, and waits for its standby to answer a probe.
+    fn has_overdue_primary(&self) -> bool {
+        (self.circuits.first()).is_some_and(|primary| primary.health == CircuitHealth::Overdue)
     }
 
     /// Returns the circuits whose relays a new one should not have: all but a standby that it is to replace.
@@ -354,7 +400,7 @@ impl Lane {
         let needs_standby =
             self.get_primary().is_some() && clock.has_reached(self.change_time + STANDBY_DELAY);
         let promising = self.circuits.iter().filter(|circuit| match circuit.handle {
-            Some(_) => circuit.is_sound(),
+            Some(_) => circuit.is_sound() && !self.has_overdue_primary(),
             None => !clock.has_reached(circuit.start_time + self.stall_timeout),
         });
         promising.count() <= usize::from(needs_standby) && clock.has_reached(self.retry_time)
