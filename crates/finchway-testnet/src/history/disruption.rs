@@ -46,6 +46,7 @@ pub struct Disruption<'a> {
     /// Until the circuit was torn down at this end. `None` if the fault requires no teardown there.
     pub teardown_delay: Option<Duration>,
     /// The start of the fault. A draining relay still takes streams, which it cannot have delayed before.
+    /// Nor can a fault that had ended when the stream arrived.
     pub start_time: Duration,
     /// At a client that left the circuit: when its application got data again, or the reset.
     pub recovery_time: Option<Duration>,
@@ -314,6 +315,8 @@ impl<'a> Attachment<'a> {
             teardown_delay,
             start_time: match fault.kind {
                 FaultKind::Terminate => fault.period.start.max(self.period.start),
+                // A wait that this fault began counts for the stay on which it began.
+                _ if self.period.start > fault.period.end => self.period.start,
                 _ => fault.period.start,
             },
             recovery_time: self

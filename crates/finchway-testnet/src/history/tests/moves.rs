@@ -159,3 +159,19 @@ fn drain_of_an_exit_excuses_nothing_while_its_stream_continues() {
 fn is_move(change: &Change) -> bool {
     matches!(change.kind, StreamChange::Attached { epoch: 1.., .. })
 }
+
+#[test]
+fn recovery_of_a_stream_that_arrives_after_the_end_of_a_cut_counts_from_its_arrival() {
+    let [ended_ms, lasting_ms] = [2900, 3100].map(|end_ms| {
+        let mut records = load_moves("", |_| {});
+        let streams = &mut records.histories.get_mut("client0").unwrap().streams;
+        for change in streams.iter_mut().flat_map(|stream| &mut stream.changes) {
+            change.time = change.time.max(Duration::from_secs(3));
+        }
+        records.faults[0].kind = FaultKind::Cut;
+        records.faults[0].period = Duration::ZERO..Duration::from_millis(end_ms);
+        let faults = HistoryReport::new(&records).unwrap().faults;
+        faults.recovery_after_timeout.max_ms.round()
+    });
+    assert_eq!(lasting_ms - ended_ms, 3000.0);
+}
