@@ -13,3 +13,9 @@ Now each reserve gets one attempt of 1 s, directly after the guards have failed 
 **Test.** `client_without_an_authority_gets_past_a_dead_first_reserve`, `client_skips_the_reserves_to_which_it_has_no_route` and `client_with_expired_lists_and_no_other_server_asks_its_reserves_in_order` fail without the fix. The cases now recover after 35, 36 and 2.9 s.
 
 **Cost.** A network that blocks the authorities and every guard sees attempts to further reserves: the fourth after two minutes, and the tenth after about an hour and a half. With the authorities reachable, it could already see one a minute.
+
+## A slow line
+
+The probe's 1 s covered TLS too, which takes a second round trip. So a client whose round trip was 600 ms never reached a reserve.
+That second exists to keep TCP from repeating the SYN, so it now ends with the TCP handshake, and TLS gets 10 s. A round trip of over 1 s still fails, as does a proxy whose handshakes take that long.
+`probe_waits_longer_for_the_tls_handshake_than_for_the_connection` covers it.

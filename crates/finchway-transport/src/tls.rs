@@ -16,6 +16,7 @@ use rustls::{ServerConfig, pki_types::ServerName};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    time::timeout,
 };
 
 pub use self::stream::TlsStream;
@@ -27,6 +28,9 @@ use crate::{
 /// The head start of a TLS handshake over one at another address. It covers a busy relay's backlog,
 /// which a second handshake would only lengthen.
 pub const SECOND_HANDSHAKE_DELAY: Duration = Duration::from_secs(1);
+
+/// Covers a retransmission at a round trip of over a second.
+const PROBE_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Opens TLS connections. A clone shares the key.
 #[derive(Clone)]
@@ -65,6 +69,22 @@ impl Connector {
     ) -> io::Result<TlsStream> {
         let socket = self.access.open_socket(address).await?;
         (self.finish_connect(socket, address, identity, service)).await
+    }
+
+    /// Returns whether `identity` answers at `address`. Only the TCP handshake has `connect_timeout`, which
+    /// thus bounds the repeated SYNs, and not the round trip of a slow line.
+    pub async fn probe_server(
+        &self,
+        address: SocketAddr,
+        identity: Identity,
+        connect_timeout: Duration,
+    ) -> bool {
+        let Ok(Ok(socket)) = timeout(connect_timeout, self.access.open_socket(address)).await
+        else {
+            return false;
+        };
+        let handshake = self.finish_connect(socket, address, identity, Service::Directory);
+        matches!(timeout(PROBE_HANDSHAKE_TIMEOUT, handshake).await, Ok(Ok(_)))
     }
 
     /// Completes [`Self::connect`] for the `socket` that [`Access::open_socket`] gave for `address`.
@@ -212,6 +232,22 @@ mod tests {
                 client_key.map(IdentityKey::get_identity)
             );
         }
+    }
+
+    #[tokio::test]
+    async fn probe_waits_longer_for_the_tls_handshake_than_for_the_connection() {
+        let (key, connect_timeout) = (IdentityKey::generate(), Duration::from_secs(1));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, connector) = (listener.local_addr().unwrap(), Connector::new(None));
+        let (has_answered, _) = tokio::join!(
+            connector.probe_server(address, key.get_identity(), connect_timeout),
+            async {
+                let (socket, _) = listener.accept().await?;
+                tokio::time::sleep(connect_timeout * 6 / 5).await;
+                Acceptor::new(&key).accept(socket).await
+            }
+        );
+        assert!(has_answered);
     }
 
     #[tokio::test]

@@ -6,12 +6,12 @@
 use std::{net::SocketAddr, time::Duration};
 
 use finchway_protocol::identity::Identity;
-use finchway_transport::{source_address::find_source, tls::Service};
+use finchway_transport::source_address::find_source;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep},
 };
 
 use crate::{policy::Outage, services::ClientServices};
@@ -86,13 +86,11 @@ async fn probe_servers(
 ) -> Identity {
     let mut probes = FuturesUnordered::new();
     for &(address, identity) in servers.iter().cycle() {
-        let connect = services
-            .connector
-            .connect(address, identity, Service::Directory);
-        probes.push(async move { (identity, timeout(time_limit, connect).await) });
+        let probe = (services.connector).probe_server(address, identity, time_limit);
+        probes.push(async move { (identity, probe.await) });
         let wait_for_success = async {
             loop {
-                if let (identity, Ok(Ok(_))) = probes.next().await? {
+                if let (identity, true) = probes.next().await? {
                     return Some(identity);
                 }
             }

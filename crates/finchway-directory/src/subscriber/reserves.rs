@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use tokio::{task::JoinSet, time::timeout};
+use tokio::task::JoinSet;
 
 use super::SubscriberState;
-use crate::{message::Connection, settings::ServerAddress};
+use crate::settings::ServerAddress;
 
 /// The time until the first probe. It doubles for each further one, up to the maximum.
 const MIN_PROBE_INTERVAL_SECONDS: u64 = 15;
@@ -68,10 +68,14 @@ impl SubscriberState {
     async fn can_connect(&self, servers: &[ServerAddress], time_limit: Duration) -> bool {
         let mut attempts = JoinSet::from_iter(servers.iter().map(|&server| {
             let connector = self.connector.clone();
-            async move { timeout(time_limit, Connection::open(&connector, server)).await }
+            async move {
+                connector
+                    .probe_server(server.address, server.identity, time_limit)
+                    .await
+            }
         }));
         while let Some(result) = attempts.join_next().await {
-            if matches!(result, Ok(Ok(Ok(_)))) {
+            if matches!(result, Ok(true)) {
                 return true;
             }
         }
