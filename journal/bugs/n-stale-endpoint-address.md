@@ -69,3 +69,12 @@ The background attempt stays for a new address that takes over 1 s to answer. `f
 
 A router without a forwarded port answers with a TCP reset, and the client said "the endpoint is not running" while the endpoint's `status` said `ready`. An exit cannot tell the two apart,
 so the message now gives the observation and both causes. Test: `closed_port_of_an_endpoint_is_not_reported_as_proof_that_it_has_stopped`, which failed with the old text.
+
+## The remaining 2.8 s
+
+A debug log of the test showed the stall after 0.4 s, and then no build at all. Its network has one route, and a new circuit had to differ from the stalled one in some relay.
+But the exit resolves the name again, so the same relays can give a working circuit. A stalled stream to an endpoint with a DNS name may now take them, as its last choice.
+
+**Test.** `stalled_stream_to_a_named_endpoint_gets_a_new_circuit_over_the_only_route` fails without the fix.
+
+Cost: in such a network, one build for each stall.

@@ -24,6 +24,9 @@ use crate::route::{ExitTarget, Step};
 const SERVICE_AVOIDANCE: Duration = Duration::from_mins(30);
 /// A destination can make any exit appear to lack a service, so new paths avoid only this many.
 const MAX_AVOIDED_EXIT_COUNT: usize = 3;
+/// A guard that fails to reach this many middles in a row is isolated. An attacker with 5% of the weight
+/// has them all once in 60 million times.
+pub const ISOLATION_MIDDLE_COUNT: usize = 6;
 
 /// A node's failures count for one role, so that no report about a later hop affects a guard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -57,6 +60,8 @@ pub struct Health {
     /// When each service was last missing.
     missing_services: HashMap<(Identity, ExitService), Instant>,
     liveness: FarEndLiveness,
+    /// By guard: the first [`ISOLATION_MIDDLE_COUNT`] middles that have not answered since one has.
+    unreached_middles: HashMap<Identity, Vec<Identity>>,
 }
 
 impl ExitService {
@@ -103,6 +108,28 @@ impl Health {
             breaker.record_failure(step, cause, link.is_none() || Some(component) == link, now);
         }
         self.liveness.record_failure(step, cause, now);
+        if let Cause::Build(_) = cause {
+            self.record_middle_answer(step, cause.get_refusal().is_some());
+        }
+    }
+
+    fn record_middle_answer(&mut self, step: Step, has_answered: bool) {
+        let Some(guard) = step.from.filter(|_| step.role == HopRole::Middle) else {
+            return;
+        };
+        if has_answered {
+            self.unreached_middles.remove(&guard);
+            return;
+        }
+        let middles = self.unreached_middles.entry(guard).or_default();
+        if middles.len() < ISOLATION_MIDDLE_COUNT && !middles.contains(&step.to) {
+            middles.push(step.to);
+        }
+    }
+
+    /// Returns the middles that `guard` has failed to reach since it last reached one.
+    pub fn get_unreached_middles(&self, guard: Identity) -> &[Identity] {
+        (self.unreached_middles.get(&guard)).map_or(&[], Vec::as_slice)
     }
 
     pub fn get_liveness(&self) -> &FarEndLiveness {
@@ -116,6 +143,7 @@ impl Health {
     /// Returns whether a component of `step` had been failing.
     pub fn record_success(&mut self, step: Step) -> bool {
         self.liveness.record_success(step);
+        self.record_middle_answer(step, true);
         let mut was_failing = false;
         for component in list_components(step).iter().flatten() {
             if let Some(breaker) = self.breakers.get_mut(component) {
@@ -240,6 +268,7 @@ impl Health {
 
     /// Forgets the failures that a local outage or a suspend may have caused.
     pub fn remove_timeouts(&mut self) {
+        self.unreached_middles.clear();
         self.remove_breakers(|breaker| {
             breaker.get_cause() == Cause::Build(ExtendFailure::Unreachable)
         });

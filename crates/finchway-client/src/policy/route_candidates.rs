@@ -10,6 +10,7 @@ use finchway_protocol::{hop::HopRole, identity::Identity, reason::RefusalReason}
 
 use super::{
     guards::Guards,
+    health::ISOLATION_MIDDLE_COUNT,
     path::{Context, Path, RecentMiddles},
     relays::Relays,
     routing::RouteRequest,
@@ -121,6 +122,17 @@ impl<'a> RouteCandidates<'a> {
     }
 }
 
+/// Returns whether `guard` has failed to reach so many middles in a row that they are not the cause.
+fn is_isolated(context: Context<'_>, guard: &Relay, exits: &[Relay]) -> bool {
+    let unreached_middles = context.health.get_unreached_middles(guard.identity);
+    let is_untried = |middle: &RelayRecord| {
+        !unreached_middles.contains(&middle.identity)
+            && (exits.iter()).any(|exit| context.relays.can_join([guard, middle, exit]))
+    };
+    unreached_middles.len() >= ISOLATION_MIDDLE_COUNT
+        || (context.relays.draw_relay(Role::Middle, is_untried)).is_none()
+}
+
 impl ResumeReserves {
     /// Returns the guards of `context`, and the reserves that `request` needs to reach `exits`.
     pub fn select_guards<'a>(
@@ -140,6 +152,9 @@ impl ResumeReserves {
         let can_serve = |guard: &Relay| {
             let refusal = health.get_refusal(HopRole::Guard, guard.identity);
             refusal.is_none_or(RefusalReason::is_momentary)
+                && request.silent_guard != Some(guard.identity)
+                && !(request.unused_guards.contains(&guard.identity)
+                    && is_isolated(context, guard, exits))
                 && (exits.iter()).any(|exit| relays.view.are_independent(guard, exit))
         };
         if request.is_resume {

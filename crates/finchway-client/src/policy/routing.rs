@@ -25,6 +25,10 @@ pub struct RouteRequest<'a> {
     pub failed_route: Option<&'a Route>,
     /// The steps at which other builds for the same streams are waiting.
     pub stalled_steps: Vec<Step>,
+    /// The guard whose heartbeats have stopped under the waiting streams, after another had failed.
+    pub silent_guard: Option<Identity>,
+    /// The guards that have reached no middle lately, and carry no working circuit of any path.
+    pub unused_guards: Vec<Identity>,
     /// The far end has the streams, and so admits the circuit even if it is full.
     pub is_resume: bool,
     /// The far end has the streams, and so admits the circuit even while it drains.

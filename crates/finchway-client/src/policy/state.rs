@@ -11,6 +11,7 @@ use finchway_directory::{NetworkView, RelayRecord, Role};
 use finchway_protocol::{
     hop::HopRole,
     identity::Identity,
+    liveness::OVERDUE_AGE,
     onion::Report,
     reason::{ExtendFailure, RefusalReason},
 };
@@ -56,6 +57,8 @@ pub struct Policy {
     /// By far end.
     resume_refusal_times: HashMap<Identity, Instant>,
     resume_reserves: ResumeReserves,
+    /// When a guard last stopped working.
+    guard_failure_time: Option<Instant>,
 }
 
 impl Policy {
@@ -75,6 +78,7 @@ impl Policy {
             refusal_period: None,
             resume_refusal_times: HashMap::new(),
             resume_reserves: ResumeReserves::default(),
+            guard_failure_time: None,
         };
         policy.set_settings(settings);
         policy
@@ -428,7 +432,11 @@ impl Policy {
 
     /// `None` stands for no link and no attempt.
     pub fn set_link_state(&mut self, guard: Identity, state: Option<LinkState>, now: Instant) {
+        let was_working = self.guards.is_working(&guard);
         self.guards.set_link_state(guard, state);
+        if was_working && !self.guards.is_working(&guard) {
+            self.guard_failure_time = Some(now);
+        }
         if self.guards.update_online_state(&self.relays, now) {
             self.health.remove_timeouts();
         }
@@ -461,6 +469,20 @@ impl Policy {
 
     pub fn add_substitute_guard(&mut self, reserve: Identity) {
         self.guards.add_substitute(&self.relays, reserve);
+    }
+
+    /// Returns whether a guard whose heartbeat becomes overdue `now` is the last one, and has been heard
+    /// since the others failed. Otherwise the client's own line is the likelier cause.
+    pub fn is_last_guard_failing(&self, now: Instant) -> bool {
+        self.guards.iter_working(&self.relays).count() == 1
+            && (self.guards.iter_resume_reserves(&self.relays).next()).is_some()
+            && (self.guard_failure_time).is_none_or(|time| now - time >= OVERDUE_AGE)
+    }
+
+    /// Returns the working guards that have failed to reach several middles since they last reached one.
+    pub fn list_guards_without_middles(&self) -> Vec<Identity> {
+        let guards = (self.guards.iter_working(&self.relays)).map(|guard| guard.identity);
+        Vec::from_iter(guards.filter(|guard| self.health.get_unreached_middles(*guard).len() > 1))
     }
 
     pub fn list_resume_reserves(&self) -> Vec<Relay> {

@@ -362,6 +362,13 @@ fn select_route(state: &mut State, id: GroupId, priority: Priority) -> RouteSele
     if !priority.is_resume() && !state.has_opened_stream(id) {
         request.detours = &[];
     }
+    if priority.is_resume() {
+        request.unused_guards = state.policy.list_guards_without_middles();
+        request.unused_guards.retain(|guard| {
+            let mut circuits = state.groups.iter().flat_map(|group| group.circuits.iter());
+            !circuits.any(|circuit| circuit.is_working_through(*guard))
+        });
+    }
     state
         .policy
         .select_route(&mut state.paths[group.path_id], &request, now)

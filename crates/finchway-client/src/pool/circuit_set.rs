@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_protocol::hop::HopRole;
+use finchway_protocol::{hop::HopRole, identity::Identity};
 use finchway_scheduler::TokenBucket;
 use finchway_transport::CircuitHealth;
 
@@ -62,6 +62,10 @@ pub struct Circuit {
     stalled_at: Option<Instant>,
     /// See [`CircuitEvent::SilentHop`](super::event::CircuitEvent::SilentHop).
     silent_hop: Option<HopRole>,
+    /// That hop is the client's last working guard.
+    is_last_guard_silent: bool,
+    /// A transfer has left the circuit while it worked, so a return would wait behind its old cells.
+    has_stale_cells: bool,
 }
 
 /// A circuit's defects, the worst first. A lesser rank is a better circuit.
@@ -171,10 +175,17 @@ impl CircuitSet {
         self.iter().filter_map(Circuit::get_silent_step)
     }
 
-    pub fn record_silent_hop(&mut self, id: CircuitId, role: Option<HopRole>) {
+    pub fn record_silent_hop(&mut self, id: CircuitId, role: Option<HopRole>, is_last_guard: bool) {
         if let Some(circuit) = self.iter_mut().find(|circuit| circuit.id == id) {
-            circuit.silent_hop = role;
+            (circuit.silent_hop, circuit.is_last_guard_silent) = (role, is_last_guard);
         }
+    }
+
+    /// Returns the client's last guard, if it is silent and the streams have stalled behind it.
+    pub fn get_silent_last_guard(&self) -> Option<Identity> {
+        let primary = self.primary.as_ref()?;
+        (primary.is_last_guard_silent && self.iter().any(|circuit| circuit.stalled_at.is_some()))
+            .then(|| primary.route.get_relay(HopRole::Guard).identity)
     }
 
     pub fn has_had_standby(&self) -> bool {
@@ -390,9 +401,10 @@ impl CircuitSet {
         }
     }
 
-    /// Records that the far end has confirmed the latest move.
-    pub fn confirm_move(&mut self) {
-        self.move_deadline = None;
+    /// Records that the far end has confirmed the latest move. Returns whether the standby is to be replaced.
+    pub fn confirm_move(&mut self) -> bool {
+        self.move_deadline.take().is_some()
+            && self.standby.iter().any(|standby| standby.has_stale_cells)
     }
 
     fn iter_mut(&mut self) -> impl Iterator<Item = &mut Circuit> {
@@ -478,6 +490,15 @@ impl CircuitSet {
             }
         }
         let primary = self.primary.insert(circuits.remove(0));
+        primary.has_stale_cells = false;
+        for circuit in circuits
+            .iter_mut()
+            .filter(|circuit| Some(circuit.id) == previous_id)
+        {
+            circuit.has_stale_cells = kind.is_for_transfers()
+                && circuit.stalled_at.is_none()
+                && self.move_deadline.is_some();
+        }
         let home_route = (self.home_route)
             .get_or_insert_with(|| HomeRoute::new(primary.route.clone(), primary.round_trip));
         // Whatever has made a circuit unusable, the streams that leave it try its route again.
@@ -492,6 +513,7 @@ impl CircuitSet {
                 circuit.get_rank(),
                 circuit.route.count_shared_relays(&primary.route),
                 circuit.silent_hop.is_some(),
+                circuit.has_stale_cells,
                 !circuit.is_shorter_former_primary(primary),
                 circuit.active_at,
             )
@@ -572,9 +594,12 @@ impl CircuitSet {
 
     /// Returns when an equal route replaces the standby, which relays count in full if it was active.
     /// If its middle is silent, that is at once: a busy primary reports the same fault up to 0.7 s later.
+    /// One with stale cells is replaced once the far end has confirmed the move.
     pub fn get_replacement_time(&self) -> Option<Instant> {
         let standby = self.standby.as_ref()?;
-        match standby.has_silent_middle() {
+        match standby.has_silent_middle()
+            || (standby.has_stale_cells && self.move_deadline.is_none())
+        {
             true => Some(standby.built_at),
             false => Some(standby.active_at? + STANDBY_REPLACEMENT_DELAY),
         }
@@ -595,6 +620,8 @@ impl Circuit {
             build_duration: Duration::ZERO,
             stalled_at: None,
             silent_hop: None,
+            is_last_guard_silent: false,
+            has_stale_cells: false,
         }
     }
 
@@ -605,6 +632,12 @@ impl Circuit {
     /// Returns whether streams may move to the circuit although their own has not stalled.
     pub fn accepts_optional_move(&self) -> bool {
         self.is_healthy() && !self.was_slow
+    }
+
+    pub fn is_working_through(&self, guard: Identity) -> bool {
+        self.route.get_relay(HopRole::Guard).identity == guard
+            && self.stalled_at.is_none()
+            && self.silent_hop.is_none()
     }
 
     pub fn has_silent_middle(&self) -> bool {

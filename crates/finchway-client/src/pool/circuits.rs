@@ -116,7 +116,10 @@ pub fn handle_event(state: &mut State, id: CircuitId, event: CircuitEvent) {
         }
         CircuitEvent::Health(health) => handle_health(state, group_id, id, health),
         CircuitEvent::SilentHop(role) => {
-            (state.groups[group_id].circuits).record_silent_hop(id, role);
+            let is_last_guard =
+                role == Some(HopRole::Guard) && state.policy.is_last_guard_failing(now);
+            (state.groups[group_id].circuits).record_silent_hop(id, role, is_last_guard);
+            leave_silent_last_guard(state, group_id);
             if state.groups[group_id].circuits.has_silent_pair() {
                 raise_priority(state, group_id);
             }
@@ -287,8 +290,27 @@ fn handle_health(state: &mut State, group_id: GroupId, id: CircuitId, health: Ci
     let group = &mut state.groups[group_id];
     (group.circuits).delay_moves(state.retry_budget.get_move_delay(state.now), state.now);
     (group.circuits).record_health(id, health, &mut state.paths[group.path_id], state.now);
+    leave_silent_last_guard(state, group_id);
     update_group(state, group_id, None);
     builds::extend_race(state, group_id);
+}
+
+/// Lets open streams resume through a reserve without the wait for the link's timeout, as they would if
+/// that guard refused them. No later hop can stop a guard's heartbeats.
+fn leave_silent_last_guard(state: &mut State, group_id: GroupId) {
+    if let Some(guard) = state.groups[group_id].circuits.get_silent_last_guard()
+        && state.has_opened_stream(group_id)
+    {
+        raise_priority(state, group_id);
+        let has_guard = |route: &Route| route.get_relay(HopRole::Guard).identity == guard;
+        let group = &mut state.groups[group_id];
+        group
+            .circuits
+            .mark_obsolete(|circuit| has_guard(&circuit.route));
+        if group.builds.iter().all(|build| has_guard(&build.route)) {
+            state.cancel_builds(group_id);
+        }
+    }
 }
 
 /// Makes the group's next build one for streams that wait.
@@ -316,9 +338,11 @@ fn remove_failed_circuit(state: &mut State, group_id: GroupId, id: CircuitId, ro
 pub fn confirm_move(state: &mut State, id: GroupId) {
     let circuits = &mut state.groups[id].circuits;
     let was_working = circuits.has_working_primary();
-    circuits.confirm_move();
+    let needs_standby = circuits.confirm_move();
     if !was_working {
         end_repair(state, id);
+    }
+    if !was_working || needs_standby {
         state.request_build(id);
     }
 }

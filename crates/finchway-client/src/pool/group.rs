@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_protocol::identity::Identity;
+use finchway_protocol::{identity::Identity, message::HopAddress};
 use finchway_transport::MAX_STREAMS_PER_CIRCUIT;
 
 use super::{
@@ -263,7 +263,7 @@ impl Group {
             max_shared_count: if is_standby {
                 self.circuits.get_max_shared_count(Some(now)).unwrap_or(0)
             } else {
-                MAX_SHARED_RELAY_COUNT
+                MAX_SHARED_RELAY_COUNT + usize::from(self.may_have_moved_far_end())
             },
             required_route: None,
             failed_route: self.builds.get_failed_route(),
@@ -274,6 +274,8 @@ impl Group {
                 .chain(self.circuits.iter_silent_steps().filter(|_| is_standby))
                 .chain(self.circuits.iter_suspect_steps())
                 .collect(),
+            silent_guard: self.circuits.get_silent_last_guard(),
+            unused_guards: Vec::new(),
             is_resume: priority.is_resume(),
             is_standby,
             prefers_low_latency: !is_standby && !self.kind.is_for_transfers(),
@@ -283,6 +285,13 @@ impl Group {
             },
             probe_delay,
         }
+    }
+
+    /// Returns whether even the same relays may give a working circuit, because the exit resolves the
+    /// endpoint's name again.
+    fn may_have_moved_far_end(&self) -> bool {
+        self.circuits.has_stalled_streams()
+            && matches!(&self.far_end, FarEnd::Endpoint(hop) if matches!(hop.address, HopAddress::Name { .. }))
     }
 
     pub fn iter_statuses(&self, now: Instant) -> impl Iterator<Item = CircuitStatus> {

@@ -7,6 +7,7 @@ mod errors;
 mod failover;
 mod guard_sample;
 mod guards;
+mod last_guard;
 pub mod network;
 mod paths;
 mod recovery;

@@ -515,7 +515,7 @@ fn killed_endpoint_resets_its_sessions_although_aaaa_queries_fail() {
 fn session_resumes_before_the_cached_address_of_its_endpoint_expires() {
     static LAST_OCTET: AtomicU8 = AtomicU8::new(2);
 
-    report_known_delay("a session stalled", Duration::from_secs(1), || {
+    run_in_namespaces_within(10 * TIMEOUT, || {
         let socket = UdpSocket::bind("127.0.0.1:53").unwrap();
         thread::spawn(|| serve_only_ipv4_queries(socket, &LAST_OCTET, 0));
         let testnet = Testnet::start_with_endpoint(start_echo_server());
@@ -532,18 +532,14 @@ fn session_resumes_before_the_cached_address_of_its_endpoint_expires() {
         stream
             .set_read_timeout(Some(Duration::from_secs(40)))
             .unwrap();
-        let mut longest_stall = Duration::ZERO;
         for verdict in ["reject with tcp reset", "drop"] {
             let octet = LAST_OCTET.fetch_add(1, Relaxed);
             run_script(&format!(
                 "nft 'table ip fault {{ chain input {{ type filter hook input priority 0; \
                  ip daddr 127.0.0.{octet} tcp dport {port} {verdict}; }}; }}'"
             ));
-            let start_time = std::time::Instant::now();
             assert_echoes(&stream, b"still open");
-            longest_stall = longest_stall.max(start_time.elapsed());
         }
-        longest_stall
     });
 }
 

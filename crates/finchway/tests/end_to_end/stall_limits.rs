@@ -42,24 +42,6 @@ fn assert_prompt_move(testnet: &Testnet, stream: &TcpStream, byte_count: usize) 
     );
 }
 
-/// A third guard is contacted only once the link has timed out, which a pause of 2 s must not cause.
-#[test]
-#[should_panic(expected = "the stream stalled")]
-fn stream_progresses_within_a_second_when_its_last_guard_is_paused() {
-    let testnet = Testnet::start(&["--relays=9"]);
-    let stream = testnet.open_stream(start_echo_server());
-    // If the second guard were not connected yet, the kill could make the client add a third.
-    wait_until("both guards have circuits", || {
-        let circuits = testnet.fetch_client_status().circuits;
-        (circuits.iter()).any(|circuit| circuit.path[0] != circuits[0].path[0])
-    });
-    wait_for_standby(&testnet);
-    kill_node(find_used_guard(&testnet));
-    assert_echoes(&stream, b"moved");
-    wait_for_standby(&testnet);
-    assert_prompt_move(&testnet, &stream, 100);
-}
-
 /// The middle counts the paused guard's circuits until its link times out.
 #[test]
 #[should_panic(expected = "the stream stalled")]

@@ -764,3 +764,15 @@ fn refused_opens_and_spares_do_not_starve_the_standby_of_a_draining_exit() {
         assert_eq!(standbys.count(), primaries.count(), "{reason:?}");
     }
 }
+
+#[test]
+fn stalled_stream_to_a_named_endpoint_gets_a_new_circuit_over_the_only_route() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    let index = simulation.request_endpoint_stream();
+    simulation.advance_time(2.0);
+    let circuit_id = simulation.streams[index].circuit_id;
+    simulation.send_circuit_event(index, CircuitEvent::Health(CircuitHealth::Stalled));
+    simulation.advance_time(0.5);
+    assert!(simulation.streams[index].is_open);
+    assert_ne!(simulation.streams[index].circuit_id, circuit_id);
+}

@@ -531,3 +531,16 @@ fn a_session_builds_no_circuit_for_a_return_while_the_line_is_congested() {
     simulation.advance_time(70.0);
     assert_eq!(simulation.get_relays(0), relays);
 }
+
+#[test]
+fn circuit_that_a_transfer_has_left_with_its_cells_is_replaced_after_the_confirmation() {
+    let (mut simulation, previous_id) = start_return();
+    let home_id = simulation.streams[0].circuit_id;
+    assert!(simulation.list_builds().is_empty());
+    simulation.send_stream_event(0, StreamEvent::Opened);
+    simulation.advance_time(0.2);
+    assert!(!simulation.circuits.contains_key(&previous_id.unwrap()));
+    assert_eq!(simulation.streams[0].circuit_id, home_id);
+    let circuits = simulation.pool.list_circuits(simulation.now);
+    assert!((circuits.iter()).any(|circuit| circuit.state == crate::CircuitState::Standby));
+}
