@@ -179,8 +179,8 @@ fn queued_cells_defer_no_teardown_beyond_five_seconds() {
         (ENDPOINT, GUARD, EXIT, ENDPOINT),
         (ENDPOINT, ENDPOINT, GUARD, CLIENT),
     ] {
-        // The relay holds back the `Destroy`, with one pause or with several short ones.
-        for periods in [&[2800..5000][..], &[700..1400, 2900..3600, 3600..5000]] {
+        // The relay holds back the `Destroy`, after a short pause of its own.
+        for periods in [[100..200, 2800..5000], [700..1400, 2900..5000]] {
             let mut case = start_queued_transfer(far_end, receiver, slow_relay);
             let mut pauses = vec![(failed_node, 0..5000)];
             pauses.extend(periods.iter().map(|period| (slow_relay, period.clone())));
