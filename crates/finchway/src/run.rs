@@ -96,9 +96,9 @@ pub fn run_program(arguments: RunArguments) -> Result<ExitCode> {
     let _context = runtime.enter();
     let client = ClientChannel::connect(&data_directory)?;
     program::enter_namespaces()?;
-    let (replacements, allowed_sockets, cover) =
+    let (replacements, allowed_sockets) =
         mounts::hide_host_files(&data_directory, &arguments.allow_socket)?;
-    let socket_guard = SocketGuard::prepare(allowed_sockets, &cover, arguments.allow_mounts)?;
+    let socket_guard = SocketGuard::prepare(allowed_sockets, arguments.allow_mounts)?;
     let (signals, inherited_signals) = signals::block_signals()?;
     let (program, sockets) = program::start_program(arguments.command, inherited_signals, || {
         let sockets = network::create_network()?;

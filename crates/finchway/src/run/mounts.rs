@@ -5,13 +5,9 @@ use std::{
     env,
     fs::{self, DirBuilder, File},
     io,
-    net::Shutdown,
     os::{
         fd::{AsRawFd, OwnedFd},
-        unix::{
-            fs::{DirBuilderExt, FileTypeExt, MetadataExt},
-            net::UnixDatagram,
-        },
+        unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt},
     },
     path::{Path, PathBuf},
 };
@@ -29,17 +25,13 @@ use super::replacements::{REPLACEMENT_DIRECTORY, Replacements};
 const RUN_DIRECTORY: &str = "/run";
 /// Removable drives, and the programs of NixOS and Guix.
 const KEPT_DIRECTORIES: [&str; 2] = ["/run/media", "/run/current-system"];
-/// Of `/proc/net/unix`.
-const TYPE_COLUMN: usize = 4;
-const DATAGRAM_TYPE: &str = "0002";
 
 /// Call it in a new mount namespace. Also returns the host's sockets that the program may reach,
-/// which include `allowed_sockets`, and the socket that covers other datagram sockets. Once that is
-/// closed, they pass for stale files.
+/// which include `allowed_sockets`.
 pub fn hide_host_files(
     data_directory: &Path,
     allowed_sockets: &[PathBuf],
-) -> Result<(Replacements, Vec<OwnedFd>, UnixDatagram)> {
+) -> Result<(Replacements, Vec<OwnedFd>)> {
     // The host's later mounts appear inside, and none of these appears outside.
     mount_change(
         "/",
@@ -81,11 +73,10 @@ pub fn hide_host_files(
         (kept_path.restore()).with_context(|| format!("cannot keep {:?}", kept_path.path))?;
     }
     replacements.mount_files()?;
-    let cover =
-        protect_host_sockets(&sockets).context("cannot cover the host's datagram sockets")?;
+    protect_host_sockets(&sockets);
     leave_hidden_directory(data_directory)?;
     let descriptors = sockets.into_iter().map(|socket| socket.descriptor);
-    Ok((replacements, descriptors.collect(), cover))
+    Ok((replacements, descriptors.collect()))
 }
 
 /// Neither an ssh agent nor a Wayland compositor opens a connection for its clients.
@@ -97,29 +88,19 @@ fn list_default_sockets() -> impl Iterator<Item = PathBuf> {
 
 /// Makes each socket of the host a mount point, which cannot be deleted. gpg-agent replaces a socket
 /// that it cannot reach, and the host's agent would then exit.
-///
-/// A datagram socket is covered by one that receives nothing, since a thread can change the address
-/// of a send after the supervisor's check. Returns that cover.
-fn protect_host_sockets(allowed_sockets: &[KeptPath]) -> io::Result<UnixDatagram> {
+fn protect_host_sockets(allowed_sockets: &[KeptPath]) {
     let table = fs::read("/proc/thread-self/net/unix").unwrap_or_default();
     let table = String::from_utf8_lossy(&table);
-    let cover_path = Path::new(REPLACEMENT_DIRECTORY).join("denied.sock");
-    let cover = UnixDatagram::bind(&cover_path)?;
-    cover.shutdown(Shutdown::Read)?;
-    let sockets = table.lines().filter_map(|line| {
-        let is_datagram = line.split_whitespace().nth(TYPE_COLUMN) == Some(DATAGRAM_TYPE);
-        Some((Path::new(&line[line.find(" /")? + 1..]), is_datagram))
-    });
-    for (path, is_datagram) in BTreeSet::from_iter(sockets) {
+    let paths = (table.lines()).filter_map(|line| Some(Path::new(&line[line.find(" /")? + 1..])));
+    for path in BTreeSet::from_iter(paths) {
         if is_socket(path)
             && !allowed_sockets
                 .iter()
                 .any(|allowed| allowed.contains_path(path))
         {
-            let _ = mount_bind(if is_datagram { &cover_path } else { path }, path);
+            let _ = mount_bind(path, path);
         }
     }
-    Ok(cover)
 }
 
 fn is_socket(path: &Path) -> bool {

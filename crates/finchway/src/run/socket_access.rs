@@ -3,17 +3,15 @@
 //! A network namespace does not cover those sockets. Through them, nscd, systemd-resolved, a running
 //! browser or an ssh master would use the host's network on the program's behalf.
 
-mod blocking_connect;
+mod blocking_call;
 mod bound_files;
 mod caller;
 mod filter;
+mod send;
 mod supervisor;
 mod system_call;
 
-use std::os::{
-    fd::{AsRawFd, OwnedFd},
-    unix::net::UnixDatagram,
-};
+use std::os::fd::OwnedFd;
 
 use anyhow::{Context, Result};
 use landlock::{
@@ -26,18 +24,13 @@ use self::supervisor::SupervisorHandle;
 pub enum SocketGuard {
     /// Since Linux 7.1. It costs nothing and has no race, but the kernel then forbids all mounts.
     Landlock(RulesetCreated),
-    /// A process executes each `connect`, and checks each send with an address. See `journal/bugs/k45-host-sockets.md`.
+    /// A process executes each `connect`, and each send that could reach a path. See `journal/bugs/k45-host-sockets.md`.
     Seccomp(SupervisorHandle),
 }
 
 impl SocketGuard {
     /// Each of `allowed_files` is a socket, or a directory of sockets. The process must have one thread.
-    /// A supervisor keeps `cover` open.
-    pub fn prepare(
-        allowed_files: Vec<OwnedFd>,
-        cover: &UnixDatagram,
-        allows_mounts: bool,
-    ) -> Result<Self> {
+    pub fn prepare(allowed_files: Vec<OwnedFd>, allows_mounts: bool) -> Result<Self> {
         // Landlock denies a move between directories unless a rule has `Refer`.
         let ruleset = Ruleset::default()
             .set_compatibility(CompatLevel::HardRequirement)
@@ -46,7 +39,7 @@ impl SocketGuard {
             Ok(ruleset) if !allows_mounts => add_rules(ruleset, allowed_files)
                 .map(Self::Landlock)
                 .context("cannot create the Landlock rules"),
-            _ => (SupervisorHandle::start(allowed_files, cover.as_raw_fd()).map(Self::Seccomp)).context(
+            _ => (SupervisorHandle::start(allowed_files).map(Self::Seccomp)).context(
                 "cannot list the Unix sockets to restrict; the kernel needs the module unix_diag",
             ),
         }

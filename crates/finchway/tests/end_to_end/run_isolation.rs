@@ -21,12 +21,13 @@ const GUARD_OPTIONS: [&[&str]; 2] = [&[], &["--allow-mounts"]];
 const REACHED: &str = "reached\nstatus=0\n";
 const DENIED: &str = "Permission denied\nstatus=0\n";
 
-/// Its directory has the programs `probe` and `connect_probe`.
+/// Its directory has the programs `probe`, `connect_probe` and `send_probe`.
 fn start_network_with_probe() -> Testnet {
     let testnet = Testnet::start_minimal();
     for (source, program) in [
         ("unix_socket_probe", "probe"),
         ("connect_probe", "connect_probe"),
+        ("send_probe", "send_probe"),
     ] {
         let source = format!("{}/tests/end_to_end/{source}.c", env!("CARGO_MANIFEST_DIR"));
         let mut command = create_command("cc");
@@ -81,20 +82,40 @@ fn no_system_call_reaches_a_host_socket_unless_it_is_allowed() {
     }
 }
 
-/// The supervisor and the racing thread need not run together in any one attempt.
 #[test]
-#[should_panic(expected = "a datagram has reached the host")]
 fn datagram_whose_address_changes_after_its_check_reaches_no_new_host_socket() {
     let testnet = start_network_with_probe();
     let mut shell = Shell::start(&testnet, &["--allow-mounts"]);
     shell.execute(":");
     bind_host_socket(&testnet, "host");
-    let script = "for _ in {1..50}; do ./probe send_race host | grep reached && break; done; :";
-    let output = shell.execute(script);
-    assert!(
-        !output.contains("reached"),
-        "a datagram has reached the host"
-    );
+    // The last one makes the supervisor execute all later sends.
+    for method in ["send_race", "descriptor_race", "process_race"] {
+        assert_eq!(
+            shell.execute(&format!("./probe {method} host")),
+            DENIED,
+            "{method}"
+        );
+    }
+}
+
+#[test]
+fn send_of_a_process_with_threads_acts_as_without_a_guard() {
+    let testnet = start_network_with_probe();
+    for options in GUARD_OPTIONS {
+        for (case, expected) in [
+            ("large", "equal\n"),
+            ("frequent_signals", "equal\n"),
+            ("control", "passed own user\n"),
+            ("batch", "3=3\n0=0\n5=5\n"),
+            ("signal", "Interrupted system call\n"),
+            ("timeout", "Resource temporarily unavailable\n"),
+            ("closed; kill -l $?", "PIPE\n"),
+        ] {
+            let script = format!("./send_probe {case}");
+            let output = create_script_command(&testnet, options, &script).read_text();
+            assert_eq!(output, expected, "{case} {options:?}");
+        }
+    }
 }
 
 #[test]

@@ -3,9 +3,12 @@
 #include <errno.h>
 #include <linux/io_uring.h>
 #include <pthread.h>
+#include <sched.h>
+#include <signal.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
@@ -60,12 +63,19 @@ static void *swap_descriptor_and_family(void *unused) {
     }
 }
 
+static int swap_in_own_process(void *unused) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    return swap_descriptor_and_family(unused) != 0;
+}
+
 // The check can see a stream socket without a path, and the kernel the datagram socket with it.
-static long send_while_descriptor_changes(int descriptor) {
+static long send_while_descriptor_changes(int descriptor, int uses_process) {
     candidates[0] = socket(AF_UNIX, SOCK_STREAM, 0), candidates[1] = descriptor;
     swapped_descriptor = dup(descriptor);
     pthread_t thread;
-    pthread_create(&thread, 0, swap_descriptor_and_family, 0);
+    static char stack[65536];
+    if (uses_process) clone(swap_in_own_process, stack + sizeof stack, CLONE_VM | CLONE_FILES, 0);
+    else pthread_create(&thread, 0, swap_descriptor_and_family, 0);
     struct msghdr header = {&address, sizeof address, &(struct iovec){payload, 1}, 1};
     for (int index = 0; index < 20000; index++)
         if (sendmsg(swapped_descriptor, &header, 0) == 1) return 0;
@@ -99,7 +109,8 @@ static long attempt_method(const char *method, int descriptor) {
     if (!strcmp(method, "io_uring")) return connect_through_ring(descriptor);
     if (!strcmp(method, "race")) return connect_while_address_changes(descriptor);
     if (!strcmp(method, "send_race")) return send_while_address_changes(descriptor);
-    if (!strcmp(method, "descriptor_race")) return send_while_descriptor_changes(descriptor);
+    if (!strcmp(method, "descriptor_race")) return send_while_descriptor_changes(descriptor, 0);
+    if (!strcmp(method, "process_race")) return send_while_descriptor_changes(descriptor, 1);
 #ifdef __x86_64__
     static unsigned words[6], header_32_bit[8];
     header_32_bit[0] = (long)&address, header_32_bit[1] = sizeof address;

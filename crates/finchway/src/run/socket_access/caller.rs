@@ -8,7 +8,7 @@ use std::{
 };
 
 use rustix::{
-    fs::{Mode, OFlags, openat},
+    fs::{AtFlags, Mode, OFlags, fstat, openat, statat},
     io::Errno,
     process::{
         Gid, Pid, PidfdFlags, PidfdGetfdFlags, Uid, chroot, fchdir, pidfd_getfd, pidfd_open,
@@ -51,18 +51,35 @@ impl Caller {
         Ok(CallerStatus(String::from_utf8_lossy(&bytes).into_owned()))
     }
 
-    pub fn duplicate_descriptor(
-        &self,
-        status: &CallerStatus,
-        number: RawFd,
-    ) -> io::Result<OwnedFd> {
+    pub fn has_other_threads(&self) -> io::Result<bool> {
+        // The directory has two links, and one for each thread.
+        Ok(statat(&self.directory, "task", AtFlags::empty())?.st_nlink != 3)
+    }
+
+    pub fn duplicate_descriptor(&self, number: RawFd) -> io::Result<OwnedFd> {
         let open_task = |id, flags| pidfd_open(Pid::from_raw(id).ok_or(Errno::SRCH)?, flags);
-        let process_id = status.get_number("Tgid:", 0, 10)? as i32;
-        // Before Linux 6.9, only the descriptors of a process's first thread are accessible.
+        let get_from = |task| Ok(pidfd_getfd(task, number, PidfdGetfdFlags::empty())?);
         let thread_flags = PidfdFlags::from_bits_retain(libc::PIDFD_THREAD);
-        let task = open_task(self.thread_id as i32, thread_flags)
-            .or_else(|_| open_task(process_id, PidfdFlags::empty()))?;
-        Ok(pidfd_getfd(task, number, PidfdGetfdFlags::empty())?)
+        if let Ok(thread) = open_task(self.thread_id as i32, thread_flags) {
+            return get_from(thread);
+        }
+        // Before Linux 6.9, only the descriptors of a process's first thread are accessible.
+        let process_id = self.read_status()?.get_process_id()?;
+        let descriptor = get_from(open_task(process_id, PidfdFlags::empty())?)?;
+        let own_file = statat(&self.directory, format!("fd/{number}"), AtFlags::empty());
+        let (own_file, file) = (own_file.or(Err(Errno::BADF))?, fstat(&descriptor)?);
+        match (own_file.st_dev, own_file.st_ino) == (file.st_dev, file.st_ino) {
+            true => Ok(descriptor),
+            false => Err(Errno::BADF.into()),
+        }
+    }
+
+    #[allow(unsafe_code)]
+    pub fn raise_broken_pipe(&self, status: &CallerStatus) -> io::Result<()> {
+        let process_id = status.get_process_id()?;
+        // SAFETY: The call takes only integers.
+        unsafe { libc::syscall(libc::SYS_tgkill, process_id, self.thread_id, libc::SIGPIPE) };
+        Ok(())
     }
 
     /// Enters the caller's root. Returns a directory and a path from there that mean what `path`
@@ -104,8 +121,12 @@ impl CallerStatus {
         Ok((self.list_numbers(label, radix).nth(index)).ok_or(Errno::ACCESS)?)
     }
 
-    /// Gives this thread the caller's effective user and groups, which a peer sees in `SO_PEERCRED`.
-    /// It keeps its capabilities.
+    fn get_process_id(&self) -> io::Result<i32> {
+        Ok(self.get_number("Tgid:", 0, 10)? as i32)
+    }
+
+    /// Gives this thread the caller's real and effective user and groups, which a peer sees in
+    /// `SCM_CREDENTIALS` and `SO_PEERCRED`. It keeps its capabilities.
     pub fn assume_identity(&self) -> io::Result<()> {
         let sets = capabilities(None)?;
         let groups = self.list_numbers("Groups:", 10);
@@ -115,10 +136,11 @@ impl CallerStatus {
             Ok(()) | Err(Errno::PERM) => {}
             Err(error) => return Err(error.into()),
         }
-        let group = Gid::from_raw(self.get_number("Gid:", 1, 10)? as u32);
-        let user = Uid::from_raw(self.get_number("Uid:", 1, 10)? as u32);
-        set_thread_res_gid(None, group, None)?;
-        set_thread_res_uid(None, user, None)?;
+        let get_id = |label, index| io::Result::Ok(self.get_number(label, index, 10)? as u32);
+        let [real_group, group] = [get_id("Gid:", 0)?, get_id("Gid:", 1)?].map(Gid::from_raw);
+        let [real_user, user] = [get_id("Uid:", 0)?, get_id("Uid:", 1)?].map(Uid::from_raw);
+        set_thread_res_gid(real_group, group, None)?;
+        set_thread_res_uid(real_user, user, None)?;
         Ok(set_capabilities(None, sets)?)
     }
 

@@ -8,14 +8,15 @@ use std::{
     fs::File,
     io::{self, Read, Write},
     os::{
-        fd::{AsRawFd, OwnedFd, RawFd},
+        fd::{AsRawFd, OwnedFd},
         unix::{
             ffi::OsStrExt,
             net::{UnixDatagram, UnixStream},
         },
     },
     path::Path,
-    thread,
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering},
+    thread::{self, Scope},
 };
 
 use libc::seccomp_notif;
@@ -25,22 +26,28 @@ use nix::{
     sys::signal::SigSet,
     unistd::{ForkResult, fork},
 };
+use parking_lot::Mutex;
 use rustix::{
     fs::{AtFlags, CWD, Stat, StatxFlags, fstat, readlinkat, stat, statx},
     process::{PidfdFlags, PidfdGetfdFlags, fchdir, getpid, pidfd_getfd, pidfd_open, setsid},
 };
+use socket2::{Domain, SockRef, Type};
 
 use super::{
-    blocking_connect::connect_socket,
+    blocking_call::BlockingCall,
     bound_files::list_bound_files,
-    caller::{Caller, open_path},
+    caller::{Caller, CallerStatus, open_path},
     filter::{CallListener, Verdict},
-    system_call::{Operation, parse_socket_path, read_operation},
+    send::{ControlMessages, send_message},
+    system_call::{Operation, SendCall, SocketCall, parse_socket_path, read_operation},
 };
 use crate::{
     process::raise_descriptor_limit,
     run::{program::close_descriptors, replacements::REPLACEMENT_DIRECTORY},
 };
+
+/// More threads exist only while calls block.
+const MAX_IDLE_THREADS: usize = 4;
 
 /// Carries the numbers of two descriptors to the supervisor, and one byte back.
 pub struct SupervisorHandle(UnixStream);
@@ -48,13 +55,13 @@ pub struct SupervisorHandle(UnixStream);
 impl SupervisorHandle {
     /// The process must have one thread.
     #[allow(unsafe_code)]
-    pub fn start(allowed_files: Vec<OwnedFd>, kept_number: RawFd) -> io::Result<Self> {
+    pub fn start(allowed_files: Vec<OwnedFd>) -> io::Result<Self> {
         list_bound_files()?;
         let (own_end, supervisor_end) = UnixStream::pair()?;
         let parent = pidfd_open(getpid(), PidfdFlags::empty())?;
         // SAFETY: No other thread can hold a lock.
         if let ForkResult::Child = unsafe { fork() }? {
-            let _ = run_supervisor(supervisor_end, parent, allowed_files, kept_number);
+            let _ = run_supervisor(supervisor_end, parent, allowed_files);
             // SAFETY: This skips the destructors of the descriptors that have been closed.
             unsafe { libc::_exit(0) }
         }
@@ -82,14 +89,13 @@ fn run_supervisor(
     mut channel: UnixStream,
     parent: OwnedFd,
     allowed_files: Vec<OwnedFd>,
-    kept_number: RawFd,
 ) -> io::Result<()> {
     SigSet::all().thread_block()?;
     setsid()?;
-    // Each blocked `connect` holds three.
+    // Each blocked call holds three, and those that it passes.
     raise_descriptor_limit();
     // A reader of the program's output would otherwise wait for this process too.
-    let mut kept_numbers = vec![channel.as_raw_fd(), parent.as_raw_fd(), kept_number];
+    let mut kept_numbers = vec![channel.as_raw_fd(), parent.as_raw_fd()];
     kept_numbers.extend(allowed_files.iter().map(AsRawFd::as_raw_fd));
     close_descriptors(|number, _| !kept_numbers.contains(&number))?;
     let mut fetch_descriptor = || {
@@ -104,30 +110,12 @@ fn run_supervisor(
         proc_directory: open_path(CWD, "/proc")?,
         // `allowed_files` stay open, so that no other file gets their inodes.
         allowed_statuses: (allowed_files.iter().map(fstat)).collect::<Result<_, _>>()?,
+        receiver_lock: Mutex::new(()),
+        idle_thread_count: AtomicUsize::new(1),
+        has_shared_descriptors: AtomicBool::new(false),
     };
     channel.write_all(&[0])?;
-    thread::scope(|scope| {
-        while let Some(request) = supervisor.listener.receive_request() {
-            let supervisor = &supervisor;
-            let answer = move |verdict| supervisor.listener.answer_request(&request, verdict);
-            match read_operation(&request) {
-                // It may block, and it changes its thread's identity.
-                Ok(Operation::Connect {
-                    descriptor,
-                    address,
-                }) => {
-                    let connect = move || answer(supervisor.connect(&request, descriptor, address));
-                    if thread::Builder::new().spawn_scoped(scope, connect).is_err() {
-                        answer(Err(Errno::ENOMEM.into()));
-                    }
-                }
-                Ok(Operation::Send { addresses }) => {
-                    answer(supervisor.check_send(&request, &addresses))
-                }
-                Err(errno) => answer(Err(errno.into())),
-            }
-        }
-    });
+    thread::scope(|scope| supervisor.serve_calls(scope));
     Ok(())
 }
 
@@ -136,54 +124,164 @@ struct Supervisor {
     network_namespace: OwnedFd,
     proc_directory: OwnedFd,
     allowed_statuses: Vec<Stat>,
+    /// Held by the one idle thread that waits for the next call.
+    receiver_lock: Mutex<()>,
+    idle_thread_count: AtomicUsize,
+    /// Whether any two processes of the run have shared a table of descriptors.
+    has_shared_descriptors: AtomicBool,
+}
+
+/// A call that the supervisor executes. Before the kernel did, another thread could replace both the
+/// address and the descriptor. See `journal/bugs/k45-host-sockets.md`.
+struct PendingCall {
+    caller: Caller,
+    socket: OwnedFd,
+    call: SocketCall,
 }
 
 impl Supervisor {
-    /// Executes the call for every family. Before the kernel did, another thread could replace both
-    /// the address and the descriptor.
-    fn connect(
-        &self,
-        request: &seccomp_notif,
-        descriptor: RawFd,
-        mut address: Vec<u8>,
-    ) -> io::Result<Verdict> {
-        let caller = Caller::open(&self.proc_directory, request.pid)?;
-        let status = caller.read_status()?;
-        let socket = caller.duplicate_descriptor(&status, descriptor)?;
-        if !self.listener.is_pending(request) {
-            return Err(Errno::ESRCH.into());
+    /// A call may block, so its thread leaves the next ones to another.
+    fn serve_calls<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>) {
+        loop {
+            let lock = self.receiver_lock.lock();
+            let Some((request, call)) = self.receive_call() else {
+                return;
+            };
+            let is_last = self.idle_thread_count.load(Ordering::Relaxed) == 1;
+            if !is_last {
+                self.idle_thread_count.fetch_sub(1, Ordering::Relaxed);
+            } else if (thread::Builder::new().spawn_scoped(scope, || self.serve_calls(scope)))
+                .is_err()
+            {
+                self.listener
+                    .answer_request(&request, Err(Errno::ENOMEM.into()));
+                continue;
+            }
+            drop(lock);
+            let result = self.execute_call(&request, call);
+            self.listener.block_interruption(&request);
+            self.listener
+                .answer_request(&request, result.map(Verdict::Executed));
+            if self.idle_thread_count.load(Ordering::Relaxed) >= MAX_IDLE_THREADS {
+                return;
+            }
+            self.idle_thread_count.fetch_add(1, Ordering::Relaxed);
         }
-        status.assume_identity()?;
-        let mut _file = None;
-        if let Some(path) = parse_socket_path(&address) {
-            unshare(CloneFlags::CLONE_FS)?;
-            let (directory, path) = caller.anchor_path(path)?;
-            let file = status.restrict_action(|| open_path(directory, path))?;
-            self.check_file(&caller, &file)?;
-            // The path could lead to another file by now.
-            fchdir(&self.proc_directory)?;
-            address.truncate(size_of::<libc::sa_family_t>());
-            address.extend(format_link(&file).bytes());
-            _file = Some(file);
-        }
-        let is_interrupted =
-            || Ok(!self.listener.is_pending(request) || caller.has_pending_signal()?);
-        status.restrict_action(|| connect_socket(&socket, &address, is_interrupted))?;
-        Ok(Verdict::Executed)
     }
 
-    /// The kernel executes a send, which a signal could otherwise repeat. Only a datagram socket uses
-    /// its address. See `journal/bugs/k45-host-sockets.md`.
-    fn check_send(&self, request: &seccomp_notif, addresses: &[Vec<u8>]) -> io::Result<Verdict> {
-        for path in addresses
-            .iter()
-            .filter_map(|address| parse_socket_path(address))
-        {
-            let caller = Caller::open(&self.proc_directory, request.pid)?;
-            let (directory, path) = caller.anchor_path(path)?;
-            self.check_file(&caller, &open_path(directory, path)?)?;
+    /// Answers the calls that the kernel may execute. Returns `None` once no process has the filter.
+    fn receive_call(&self) -> Option<(seccomp_notif, PendingCall)> {
+        loop {
+            let request = self.listener.receive_request()?;
+            match self.inspect_request(&request) {
+                Ok(Some(call)) => return Some((request, call)),
+                result => {
+                    (self.listener).answer_request(&request, result.map(|_| Verdict::Continue))
+                }
+            }
         }
-        Ok(Verdict::Continue)
+    }
+
+    /// Returns `None` for a send on a socket that takes no path, and that nothing can replace.
+    fn inspect_request(&self, request: &seccomp_notif) -> io::Result<Option<PendingCall>> {
+        let Operation::Socket { descriptor, call } = read_operation(request)? else {
+            self.has_shared_descriptors.store(true, Ordering::Relaxed);
+            return Ok(None);
+        };
+        let caller = Caller::open(&self.proc_directory, request.pid)?;
+        // First, since a thread could replace the descriptor and then exit.
+        let is_replaceable =
+            caller.has_other_threads()? || self.has_shared_descriptors.load(Ordering::Relaxed);
+        let socket = caller.duplicate_descriptor(descriptor)?;
+        let is_safe =
+            matches!(call, SocketCall::Send(_)) && !is_replaceable && !is_unix_datagram(&socket)?;
+        Ok((!is_safe).then_some(PendingCall {
+            caller,
+            socket,
+            call,
+        }))
+    }
+
+    /// Returns the call's result.
+    fn execute_call(&self, request: &seccomp_notif, pending: PendingCall) -> io::Result<usize> {
+        let PendingCall {
+            caller,
+            socket,
+            call,
+        } = pending;
+        let status = caller.read_status()?;
+        status.assume_identity()?;
+        let is_pending = || self.listener.is_pending(request);
+        let blocking_call = BlockingCall::start(&socket, &caller, &status, &is_pending)?;
+        match call {
+            SocketCall::Connect(mut address) => {
+                let _file = self.pin_path(&caller, &status, &mut address)?;
+                blocking_call.connect(&address)
+            }
+            SocketCall::Send(call) => self.send_messages(&blocking_call, &call),
+        }
+    }
+
+    fn send_messages(&self, blocking_call: &BlockingCall, call: &SendCall) -> io::Result<usize> {
+        let BlockingCall {
+            socket,
+            caller,
+            status,
+            ..
+        } = *blocking_call;
+        // Also returns whether the message is complete.
+        let send_at_index = |index| {
+            let mut message = call.read_message(index)?;
+            let duplicate = |number| caller.duplicate_descriptor(number);
+            let control = ControlMessages::translate(call.memory, &message.control, duplicate)?;
+            let _file = match is_unix_datagram(socket)? {
+                true => self.pin_path(caller, status, &mut message.address)?,
+                false => None,
+            };
+            let result = send_message(blocking_call, &message, &control, call.get_flags());
+            if (result.as_ref()).is_err_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+                && call.get_flags() & libc::MSG_NOSIGNAL == 0
+                && SockRef::from(socket).r#type()? == Type::STREAM
+            {
+                caller.raise_broken_pipe(status)?;
+            }
+            result.map(|length| (length, length == message.count_bytes()))
+        };
+        let Some(batch_length) = call.get_batch_length() else {
+            return Ok(send_at_index(0)?.0);
+        };
+        for index in 0..batch_length {
+            let (length, is_complete) = match send_at_index(index) {
+                Err(_) if index > 0 => return Ok(index),
+                result => result?,
+            };
+            call.store_length(index, length)?;
+            if !is_complete {
+                return Ok(index + 1);
+            }
+        }
+        Ok(batch_length)
+    }
+
+    /// Checks the file that `address` names, if any. `address` then leads to the returned descriptor,
+    /// since the path could lead to another file by the time of the call.
+    fn pin_path(
+        &self,
+        caller: &Caller,
+        status: &CallerStatus,
+        address: &mut Vec<u8>,
+    ) -> io::Result<Option<OwnedFd>> {
+        let Some(path) = parse_socket_path(address) else {
+            return Ok(None);
+        };
+        unshare(CloneFlags::CLONE_FS)?;
+        let (directory, path) = caller.anchor_path(path)?;
+        let file = status.restrict_action(|| open_path(directory, path))?;
+        self.check_file(caller, &file)?;
+        fchdir(&self.proc_directory)?;
+        address.truncate(size_of::<libc::sa_family_t>());
+        address.extend(format_link(&file).bytes());
+        Ok(Some(file))
     }
 
     fn check_file(&self, caller: &Caller, file: &OwnedFd) -> io::Result<()> {
@@ -246,6 +344,12 @@ impl Supervisor {
         }
         Ok(false)
     }
+}
+
+/// No other kind of socket takes a path in a send.
+fn is_unix_datagram(socket: &OwnedFd) -> io::Result<bool> {
+    let socket = SockRef::from(socket);
+    Ok(socket.r#type()? == Type::DGRAM && socket.domain()? == Domain::UNIX)
 }
 
 /// Returns the path of `file` from `/proc`.
