@@ -7,6 +7,7 @@ mod body;
 mod connection;
 mod exchange;
 mod head;
+mod request_line;
 
 use std::{io, sync::Arc};
 

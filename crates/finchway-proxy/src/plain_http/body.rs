@@ -24,6 +24,7 @@ enum State {
     Invalid,
 }
 
+#[derive(Clone)]
 pub struct BodyScanner {
     state: State,
     /// The start of the current line.

@@ -117,16 +117,6 @@ pub fn parse_request(head: &[u8]) -> io::Result<RequestHead> {
     })
 }
 
-/// Returns whether `bytes` start with a complete request line for a proxy: `CONNECT`, or any method
-/// with an absolute `http://` URL.
-pub fn is_proxy_request(bytes: &[u8]) -> bool {
-    let mut request = httparse::Request::new(&mut []);
-    // The headers do not fit, and may be incomplete.
-    let _ = request.parse(bytes);
-    request.version.is_some()
-        && (request.method == Some("CONNECT") || request.path.and_then(split_url).is_some())
-}
-
 impl RequestHead {
     /// Fails only if `head` is not HTTP. A body whose length is unclear ends with the connection.
     ///
@@ -279,7 +269,7 @@ fn may_affect_framing(line: &[u8]) -> bool {
 
 /// Returns the target, the value of `Host`, and the path with its query, whose characters are the
 /// server's to judge.
-fn split_url(url: &str) -> Option<(Target, &str, String)> {
+pub fn split_url(url: &str) -> Option<(Target, &str, String)> {
     let url = url.split('#').next()?;
     let (scheme, rest) = url.split_once("://")?;
     let (authority, path) = rest.split_at(rest.find(['/', '?']).unwrap_or(rest.len()));

@@ -1,0 +1,93 @@
+//! Recognizes a request for the proxy among bytes that should be the body of the previous one.
+
+use super::head::split_url;
+
+/// What precedes the rest of the target. Other methods than `CONNECT` have an absolute URL.
+const TARGET_PREFIXES: [&[u8]; 2] = [b" http://", b"CONNECT "];
+const LINE_ENDS: [&[u8]; 2] = [b" HTTP/1.1\r\n", b" HTTP/1.0\r\n"];
+
+/// Bounds the bytes that wait for the rest of a partial line.
+const MAX_TARGET_BYTES: usize = 16 * 1024;
+
+/// `offset` is that of the entry of `TARGET_PREFIXES`, since nothing marks where a method starts.
+#[derive(Debug, PartialEq, Eq)]
+pub enum RequestLine {
+    Complete {
+        offset: usize,
+    },
+    /// Further bytes could complete it.
+    Partial {
+        offset: usize,
+    },
+}
+
+/// Returns whether `bytes` start with a complete request line for a proxy: `CONNECT`, or any method
+/// with an absolute `http://` URL.
+pub fn is_proxy_request(bytes: &[u8]) -> bool {
+    let mut request = httparse::Request::new(&mut []);
+    // The headers do not fit, and may be incomplete.
+    let _ = request.parse(bytes);
+    request.version.is_some()
+        && (request.method == Some("CONNECT") || request.path.and_then(split_url).is_some())
+}
+
+/// Returns the first request line at any offset of `bytes`.
+pub fn find_request_line(bytes: &[u8]) -> Option<RequestLine> {
+    (0..bytes.len()).find_map(|offset| {
+        let target = strip_partial_prefix(&bytes[offset..], TARGET_PREFIXES)?;
+        let target_bytes = target.iter().take(MAX_TARGET_BYTES);
+        let line_end = &target[target_bytes
+            .take_while(|byte| byte.is_ascii_graphic())
+            .count()..];
+        strip_partial_prefix(line_end, LINE_ENDS)?;
+        Some(match line_end.len() >= LINE_ENDS[0].len() {
+            true => RequestLine::Complete { offset },
+            false => RequestLine::Partial { offset },
+        })
+    })
+}
+
+/// Also accepts `bytes` that end within one of `prefixes`.
+fn strip_partial_prefix<'a>(bytes: &'a [u8], prefixes: [&[u8]; 2]) -> Option<&'a [u8]> {
+    let is_match = |prefix: &&[u8]| {
+        prefix
+            .iter()
+            .zip(bytes)
+            .all(|(first, second)| first == second)
+    };
+    let prefix = prefixes.into_iter().find(is_match)?;
+    Some(bytes.get(prefix.len()..).unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn line_is_found_wherever_its_input_ends() {
+        for (text, offset) in [
+            ("a b\nxxGET http://other.test/a?b HTTP/1.1\r\n", 9),
+            ("a b\nxxCONNECT other.test:443 HTTP/1.0\r\n", 6),
+        ] {
+            for length in offset + 1..text.len() {
+                let line = find_request_line(&text.as_bytes()[..length]);
+                assert_eq!(line, Some(RequestLine::Partial { offset }), "{length}");
+            }
+            let line = find_request_line(text.as_bytes());
+            assert_eq!(line, Some(RequestLine::Complete { offset }));
+        }
+    }
+
+    #[test]
+    fn text_that_only_resembles_a_line_is_none() {
+        let long_url = format!(" http://{}", "x".repeat(MAX_TARGET_BYTES + 1));
+        for text in [
+            "\"GET http://other.test/ HTTP/1.1\" 200\n",
+            "GET /path HTTP/1.1\r\n",
+            "see http://other.test/ for more",
+            &long_url,
+        ] {
+            assert_eq!(find_request_line(text.as_bytes()), None, "{text:.40}");
+        }
+    }
+}
