@@ -31,7 +31,7 @@ Seccomp alone would have been less code, but taxes every `sendmsg` and cannot cl
 | The same as 32-bit calls, and `socketcall` | Denied | Denied. x32 gets `ENOSYS` |
 | io_uring | Denied | `io_uring_setup` gets `ENOSYS` |
 | Links, bind mounts, `/proc/self/cwd`, `/dev/fd` | Denied | Denied: it resolves the path under the caller's root, and compares inodes |
-| Another thread changes the address after the check | Denied in 20,000 tries | Denied for `connect`. **Possible for a datagram**; see below |
+| Another thread changes the address after the check | Denied in 20,000 tries | Denied; see below |
 
 Details of the supervisor that were not obvious:
 
@@ -116,11 +116,58 @@ which was fixed only for 6.18 and backported ("seccomp: Fix a race with WAIT_KIL
 | Keep datagram sockets at descriptor numbers that the filter knows | An unchecked `SCM_RIGHTS` gives them another |
 | Refuse to create Unix datagram sockets | It closes the gap, but breaks the run's own and the allowed ones, which the manual promises |
 
-**Partial fix.** Each datagram socket that the host lists at the start was already a mount point. The mount now shows a socket of the run that receives nothing, so the kernel itself finds no way to the host's.
+**Partial fix, since removed.** Each datagram socket that the host lists at the start was already a mount point. The mount now shows a socket of the run that receives nothing, so the kernel itself finds no way to the host's.
 It is no shared file, since a program's `chmod` would hit that. The supervisor keeps it open: when it ended with `finchway run`, a process left behind took the host's sockets for stale.
 `datagram_whose_address_changes_after_its_check_reaches_no_host_socket` was the expected failure, and now tries both attacks.
 
-**Open:** a datagram socket outside `/run` that the host binds after the start, by a relative path, or in another network namespace (`datagram_whose_address_changes_after_its_check_reaches_no_new_host_socket`).
+That left datagram sockets which the host binds after the start, by a relative path, or in another network namespace.
+
+## Executing each send exactly once
+
+The third variant is back, with both reasons for its removal answered.
+
+| Kernel | Why a signal could repeat an executed send | Now |
+|---|---|---|
+| 5.19 to 6.17 | The caller's first wait is interruptible. If the answer arrives after a signal has ended that wait, but before the caller runs, the caller discards it | Before each answer, the supervisor asks to add a descriptor at an impossible number. The caller handles that request itself, and its next wait is only killable. This covers `connect` too |
+| Before 5.19 | Every wait is interruptible | No send is supervised, and the filter denies the creation of Unix datagram sockets. `socketcall` hides the type, so it creates no socket |
+
+The first row rests on our reading of `seccomp_do_user_notification`. Only Linux 7.3 was run, which has no such race. The second filter has a unit test.
+
+The kernel still executes the send of a process with one thread on any socket but a Unix datagram one, since nothing can replace that descriptor. Chromium's zygote needs that, for its process ID in `SCM_CREDENTIALS`.
+Two processes can also share descriptors. The filter reports such a `clone`, after which all sends of the run are executed, and it denies `clone3`, whose flags it cannot read.
+
+| Not built | Why |
+|---|---|
+| Deny Unix datagram sockets on every kernel | The least code, and no send would be supervised. But it breaks musl's `if_nametoindex`, and the run's own sockets |
+| Execute sends only once the run has created such a socket | A send that was approved before may not have fetched its descriptor yet, and `/proc` cannot prove that it has. glibc creates one for `ioctl` anyway |
+| Give the program only datagram sockets that are shut down for writing | `write` and `send` on them are not supervised, and the receiver would not see the sender's address |
+
+Details: a blocked send continues in chunks until a signal or `SO_SNDTIMEO` ends it, as `connect` does. `EPIPE` raises `SIGPIPE` in the caller's thread. A reset after a part of the data is returned instead of the count, since the socket reports it only once.
+`SO_ZEROCOPY` is denied, because no completion would be reported. The supervisor's threads are now reused.
+
+**Tests.** `datagram_whose_address_changes_after_its_check_reaches_no_new_host_socket` was the expected failure, and now has three attacks. `send_of_a_process_with_threads_acts_as_without_a_guard` compares both mechanisms, also 8,192 sends under a signal every 0.5 ms.
+
+Cost: in microseconds, in three alternating runs on three cores of an overloaded host. Landlock is unchanged, at 3 to 6 for each send.
+
+| | Before | After |
+|---|---|---|
+| A connection to the run's own Unix socket | 444 to 479 | 528 to 742 (on one core 465 and 305) |
+| A TCP connection on loopback | 265 to 339 | 234 to 286 |
+| `sendmsg` on a stream, or `sendto` of UDP, with one thread | 14 to 20 | 26 to 32 |
+| The same with threads | 14 to 18 | 150 to 251 (on one core 80 to 91) |
+| A datagram to a path | 157 to 167 | 419 to 460 |
+
+Receivers of an executed send see the supervisor's process ID, and a netlink message that names a descriptor fails.
+
+## A signal still interrupts `connect` (open)
+
+The kernel returns `ERESTARTSYS` if a signal precedes the supervisor's `SECCOMP_IOCTL_NOTIF_RECV`, and the supervisor learns neither the thread nor the call. Further options, none of them built:
+
+| Option | Why not |
+|---|---|
+| Let the filter pass addresses of 16 and 28 bytes | Paths of 13 and 25 characters have those lengths too, so that leaks |
+| Supervise `getsockopt(SO_ERROR)`, with which runtimes finish an interrupted `connect` | It turns the false success into an error, but can be interrupted itself, also after connects that worked |
+| `SECCOMP_RET_TRACE` | It is exact, but every process would have a tracer. Debuggers, crash handlers and sanitizers then fail, and ignored signals interrupt `epoll_wait` |
 
 ## A blocked `connect` failed with error 512
 

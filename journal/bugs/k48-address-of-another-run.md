@@ -8,12 +8,24 @@
 
 **Fix.** Each address is drawn at random. A saved one then gets the existing error, "it may be from an earlier run".
 
-**What remains.** A run that has looked up *n* names still matches a saved address with a probability of *n* in 131,070. No rule within a run can exclude that, since every run may use the whole range.
-A counter that all runs share would postpone it, but programs tell their addresses to servers, as in FTP or WebRTC, and a counter would link the runs.
-A larger range such as 240.0.0.0/4 would break the documented one.
-A file of the addresses that earlier runs have used would avoid both. But it is full after 131,070 names, and would then have to forget, so it too only postpones a match. It would also leave a count of the user's names on the disk, and put a write before each answer. It was not built.
-`no_address_of_a_long_run_is_assigned_in_another` shows the rest, and is expected to fail.
-
 **Test.** `addresses_of_one_run_are_unassigned_in_another`. The old order matches 100 of 100.
 
-**Cost.** A hash table instead of a vector.
+## Random draws still collide
+
+A run that had looked up *n* names matched a saved address with a probability of *n* in 131,070.
+
+| Option | Verdict |
+|---|---|
+| A counter that all runs share | Not built. Programs tell their addresses to servers, as in FTP or WebRTC, and a counter would link the runs |
+| That counter under a secret permutation | Not built. After a power loss or a restored backup, it would repeat exactly the latest addresses |
+| A larger range such as 240.0.0.0/4 | Not built. It breaks the documented one, and is finite too |
+| A record in the client | Not built. Each lookup would wait for the client, and fail to be recorded while that is stopped |
+| **Random draws that skip what a file of the user marks as recent** | Chosen. A lost or unwritable file only brings back the independent draws |
+
+The file has one word for each address: the count of assignments at its last use. An address is free again after 120,000 assignments. A run locks only the word that it is about to claim, and never waits, since another run may be stopped with its lock.
+
+**What no design can exclude.** The range is finite and a program may keep an address for any time, so either lookups fail for good after 131,070 names, or an address is reused. That rest is an inherent limit.
+
+**Tests.** `no_address_of_a_long_run_is_assigned_in_another` was the expected failure. `address_returns_only_after_the_retained_assignments` runs past the end of the range, and `runs_of_one_user_share_no_placeholder_address` uses the command.
+
+Cost: five system calls for each new name, a sparse file of up to 512 kB, and a count of the user's names on the disk. A stalled home directory delays a new name's answer.

@@ -25,6 +25,14 @@ in 3 of 20 runs, since the proxy can read that whole upload before the response.
 
 **An application that ignores the close** and omits its body still sent its next request as that body. We had thought that nothing tells the two apart, but time and form together do:
 the first bytes of the body come after the response, and are a request line with an absolute `http://` URL. Both connections are now reset then (`next_request_does_not_pass_as_an_omitted_body`, which fails without the fix).
-Dropping every late body would cut the uploads of servers that answer first. A real body of that form and timing gets a reset too. A request after a *part* of a body, or whose first line comes in pieces, still passes.
+Dropping every late body would cut the uploads of servers that answer first. A real body of that form and timing gets a reset too.
 
 An independent model's test found that a `CONNECT` in place of the omitted body still reached the previous server, since only `http://` URLs were recognized. It is now reset too, and the same test covers it.
+
+**After a part of the body.** The next request can start at any offset of a read, since the proxy may still be behind on the upload. Once the close is announced, the proxy therefore searches the rest of the body for ` http://TARGET HTTP/1.x` or `CONNECT TARGET HTTP/1.x` with its CRLF.
+It keeps back the end of a read that could be the start of such a line, until further bytes, the body's end or the application's close decide. Checking only the start of each read would have missed a request that arrives together with body bytes.
+Holding a suspect rest until the body proves complete fails for the usual case, a repeated `PUT` that is longer than any buffer.
+
+`next_request_does_not_pass_as_the_rest_of_a_body` covers both forms, whole and in pieces. The method's name can still reach the server if the line comes in pieces.
+
+Cost: only after an early final response. The body is searched byte by byte, and one that contains such a line, as a capture of a proxy's traffic does, is reset.

@@ -27,7 +27,7 @@ pub use self::{
     relay_names::{NamePins, RelayLists, RelayReference},
     sections::{read_data_directory, read_directory_settings},
     services::{ServiceEntry, ServicePort},
-    user_client::{list_user_config_paths, write_user_config},
+    user_client::{find_state_directory, list_user_config_paths, write_user_config},
 };
 
 /// The keys that a daemon reads only when it starts.

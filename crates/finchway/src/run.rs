@@ -5,6 +5,7 @@
 //! Only datagrams pass through this process.
 //! The main thread stays in the host's network namespace, so that it can reach a restarted client.
 
+mod address_history;
 mod client_channel;
 mod datagram_sockets;
 mod datagrams;
@@ -41,6 +42,7 @@ use socket2::{SockFilter, SockRef};
 use tokio::{io::unix::AsyncFd, runtime, time};
 
 use self::{
+    address_history::AddressHistory,
     client_channel::ClientChannel,
     datagram_sockets::DatagramSockets,
     datagrams::FlowTable,
@@ -95,6 +97,7 @@ pub fn run_program(arguments: RunArguments) -> Result<ExitCode> {
         .build()?;
     let _context = runtime.enter();
     let client = ClientChannel::connect(&data_directory)?;
+    let names = Mutex::new(NameTable::new(AddressHistory::open_for_user()));
     program::enter_namespaces()?;
     let (replacements, allowed_sockets) =
         mounts::hide_host_files(&data_directory, &arguments.allow_socket)?;
@@ -106,7 +109,6 @@ pub fn run_program(arguments: RunArguments) -> Result<ExitCode> {
     })?;
     logging::start_log_thread()?;
     raise_descriptor_limit();
-    let names = Mutex::default();
     let mut forwarder = Forwarder {
         listeners: (sockets.listeners.into_iter().map(register_descriptor))
             .collect::<io::Result<_>>()?,

@@ -14,26 +14,31 @@ use finchway_config::{Address, NetworkFile};
 
 use crate::status::is_daemon_running;
 
-const CONFIG_FILE_NAME: &str = "finchway/client.toml";
+const CONFIG_FILE_NAME: &str = "client.toml";
 const HEADER: &str = "# `finchway client --network` replaces this file at each start. To change it, copy it to \
                       ~/.config/finchway/client.toml, and pass that with --config.\n";
 
 /// Follows the XDG Base Directory Specification, which ignores a relative path.
-fn find_config_path(variable: &str, default_directory: &str) -> Option<PathBuf> {
+fn find_user_directory(variable: &str, default_directory: &str) -> Option<PathBuf> {
     let directory = env::var_os(variable)
         .map(PathBuf::from)
         .filter(|path| path.is_absolute());
     let directory = directory.or_else(|| Some(env::home_dir()?.join(default_directory)))?;
-    Some(directory.join(CONFIG_FILE_NAME))
+    Some(directory.join("finchway"))
+}
+
+pub fn find_state_directory() -> Option<PathBuf> {
+    find_user_directory("XDG_STATE_HOME", ".local/state")
 }
 
 fn find_generated_path() -> Option<PathBuf> {
-    find_config_path("XDG_STATE_HOME", ".local/state")
+    Some(find_state_directory()?.join(CONFIG_FILE_NAME))
 }
 
 /// Returns the paths of the user's own file and of the generated one. Neither may exist.
 pub fn list_user_config_paths() -> impl Iterator<Item = PathBuf> {
-    find_config_path("XDG_CONFIG_HOME", ".config")
+    find_user_directory("XDG_CONFIG_HOME", ".config")
+        .map(|directory| directory.join(CONFIG_FILE_NAME))
         .into_iter()
         .chain(find_generated_path())
 }

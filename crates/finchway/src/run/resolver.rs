@@ -13,7 +13,7 @@ use hickory_proto::{
 use parking_lot::Mutex;
 use tokio::net::UdpSocket;
 
-use super::{failure_log::FailureLog, replacements::Replacements};
+use super::{address_history::AddressHistory, failure_log::FailureLog, replacements::Replacements};
 
 /// 198.18.0.0/15, which RFC 2544 reserves, and as many unique local addresses.
 const FIRST_IPV4_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
@@ -48,16 +48,24 @@ const fn compute_addresses(index: u32) -> (Ipv4Addr, Ipv6Addr) {
     )
 }
 
-/// No address is reused, since a program may keep it for any time. Addresses are drawn at random, so
-/// that one which a program has saved in another run is unlikely to stand for any name in this one.
+/// No address is reused, since a program may keep it for any time. Addresses are drawn at random, since
+/// programs tell them to servers, which could otherwise link the runs.
 #[derive(Default)]
 pub struct NameTable {
     names: HashMap<u32, String>,
     indices: HashMap<String, u32>,
+    history: Option<AddressHistory>,
     failure_log: FailureLog,
 }
 
 impl NameTable {
+    pub fn new(history: Option<AddressHistory>) -> Self {
+        Self {
+            history,
+            ..Self::default()
+        }
+    }
+
     /// Returns the name that `address` stands for, or any other address as text. `None` means an
     /// address of the reserved ranges that no name has.
     pub fn find_host(&self, address: IpAddr) -> Option<String> {
@@ -87,8 +95,12 @@ impl NameTable {
         if self.names.len() == range.len() {
             return None;
         }
-        let mut candidates = iter::repeat_with(|| rand::random_range(range.clone()));
-        let index = candidates.find(|index| !self.names.contains_key(index))?;
+        let mut candidates = iter::repeat_with(|| rand::random_range(range.clone()))
+            .filter(|index| !self.names.contains_key(index));
+        // A full disk must not fail the lookup.
+        let index = (self.history.as_ref())
+            .and_then(|history| history.claim_index(&mut candidates).ok())
+            .or_else(|| candidates.next())?;
         self.names.insert(index, name.clone());
         self.indices.insert(name, index);
         Some(compute_addresses(index))
@@ -186,8 +198,10 @@ pub async fn serve_queries(
 #[cfg(test)]
 mod tests {
     use hickory_proto::rr::Name;
+    use tempfile::TempDir;
 
     use super::*;
+    use crate::run::address_history::RETAINED_ASSIGNMENTS;
 
     fn query_name(names: &mut NameTable, name: &str, kind: RecordType) -> Message {
         let mut request = Message::query();
@@ -283,11 +297,29 @@ mod tests {
         }
     }
 
-    /// Each run may use the whole range. See `journal/bugs/k48-address-of-another-run.md`.
+    fn open_table(directory: &TempDir) -> NameTable {
+        NameTable::new(Some(AddressHistory::open(directory.path()).unwrap()))
+    }
+
     #[test]
-    #[should_panic(expected = "an address stands for another name")]
+    fn address_returns_only_after_the_retained_assignments() {
+        let (directory, mut latest_uses) = (TempDir::new().unwrap(), HashMap::new());
+        for run_index in 0..150 {
+            let mut names = open_table(&directory);
+            for count in (0..1000).map(|index| 1000 * run_index + index) {
+                let addresses = names.assign_addresses(format!("{count}.test")).unwrap();
+                let previous_count = latest_uses.insert(addresses, count);
+                assert!(
+                    previous_count.is_none_or(|previous| count - previous > RETAINED_ASSIGNMENTS)
+                );
+            }
+        }
+    }
+
+    #[test]
     fn no_address_of_a_long_run_is_assigned_in_another() {
-        let [mut first_table, mut second_table] = [(); 2].map(|()| NameTable::default());
+        let directory = TempDir::new().unwrap();
+        let [mut first_table, mut second_table] = [(); 2].map(|()| open_table(&directory));
         for index in 0..5000 {
             first_table.assign_addresses(format!("first{index}.test"));
             let (address, _) = second_table

@@ -30,6 +30,7 @@ pub fn create_run_command(client: &ManifestEntry, options: &[&str]) -> Command {
     command
         .args([FINCHWAY, "run", "--config"])
         .arg(&client.config);
+    command.env("XDG_STATE_HOME", client.config.parent().unwrap());
     command.args(options).arg("--");
     command
 }

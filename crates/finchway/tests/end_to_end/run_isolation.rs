@@ -1,6 +1,7 @@
 //! `finchway run` keeps its program from the host's Unix sockets, hidden files and name servers.
 
 use std::{
+    collections::BTreeSet,
     fs,
     net::UdpSocket,
     os::unix::{fs::symlink, net::UnixDatagram},
@@ -260,6 +261,16 @@ fn supervisor_permits_mounts_and_serves_a_process_left_behind() {
     assert_eq!(output, "Permission denied\n");
     let output = run_script(&format!("cd {directory}; echo > start; cat result"));
     assert_eq!(output, b"reached\nPermission denied\n");
+}
+
+#[test]
+fn runs_of_one_user_share_no_placeholder_address() {
+    let testnet = Testnet::start_minimal();
+    // Independent draws would repeat 30 addresses.
+    let script = "getent ahostsv4 {1..2000}.test | grep STREAM | cut -d ' ' -f 1";
+    let outputs = [(); 2].map(|()| create_script_command(&testnet, &[], script).read_text());
+    let addresses = BTreeSet::from_iter(outputs.iter().flat_map(|output| output.lines()));
+    assert_eq!(addresses.len(), 4000);
 }
 
 #[test]
