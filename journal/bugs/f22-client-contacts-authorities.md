@@ -27,3 +27,18 @@ replays, and reports the true time, an old one, 0 or the maximum.
 **Cost.** A client cannot tell a clock that is ahead from guards that all replay old lists in real time. They can keep a restarted client as far behind as its
 saved lists were, at most 24 h. A sole guard can withhold a minority of the lists, which two guards could before. A restarted client whose clock is less than a day ahead
 gets no clock warning, since only an authority is believed on that. While no majority of the authorities runs, clients still ask the others: that looks like withholding.
+
+## Guards replayed the time of a client's absence (J21)
+
+The network clock started anew in each process, and stood still during a suspend. Guards that reported the time of the saved lists could so keep a client behind by as long as it had been away.
+
+| Option | Verdict |
+|---|---|
+| Ask an authority through an exit | Not built. Exit policies may reject its port, and the guards can break such circuits, so it needs the direct fallback too |
+| Save only the local clock's offset | It would show the address of a client whose clock is set ahead between two starts |
+| **Save the estimate against the host's uptime and boot ID, and the offset for later boots** | Chosen |
+
+**Tests.** `restarted_client_asks_the_authorities_if_its_guard_replays_the_lists_of_its_absence` fails without the file. `estimate_follows_the_uptime_within_a_boot_and_the_local_clock_after_it` covers a reboot. No test suspends a host.
+
+Cost: the file `network-clock.json`, written about once per boot. A client whose clock jumps ahead during a reboot, and stays so for 2 minutes, shows its address to an authority once.
+The first start after an upgrade has no file, and believes its guards as before. So does a virtual machine whose uptime stood still while it was paused.

@@ -21,6 +21,7 @@ use tokio::{
 
 use self::{
     cache_addresses::CacheAddresses,
+    clock::NetworkClock,
     round::{Rounds, STARTING_KIND},
 };
 use crate::{
@@ -120,27 +121,21 @@ impl Subscriber {
         sources: DownloadSources,
     ) -> Result<Self, DirectoryError> {
         let store = ListStore::open(settings, None, data_directory.clone())?;
-        let cache_addresses = CacheAddresses::load(data_directory);
-        Ok(Self::spawn_task(store, None, sources, cache_addresses))
+        Ok(Self::spawn_task(store, None, sources, data_directory))
     }
 
     pub(crate) fn start_with_store(
         store: Arc<ListStore>,
         relay_identity: Option<Identity>,
     ) -> Self {
-        Self::spawn_task(
-            store,
-            relay_identity,
-            Default::default(),
-            Default::default(),
-        )
+        Self::spawn_task(store, relay_identity, Default::default(), None)
     }
 
     fn spawn_task(
         store: Arc<ListStore>,
         relay_identity: Option<Identity>,
         sources: DownloadSources,
-        cache_addresses: CacheAddresses,
+        data_directory: Option<Arc<DataDirectory>>,
     ) -> Self {
         let state = Arc::new(SubscriberState {
             store,
@@ -149,7 +144,7 @@ impl Subscriber {
             fallback_caches: sources.fallback_caches,
             preferred_caches: Mutex::new(sources.guards),
             reserve_caches: Mutex::new(sources.reserves),
-            cache_addresses,
+            cache_addresses: CacheAddresses::load(data_directory.clone()),
             excluded_caches: Mutex::new(sources.excluded_relays),
             hosting_delay_seconds: Mutex::default(),
             last_round_time: Mutex::default(),
@@ -162,7 +157,10 @@ impl Subscriber {
             paused_gauge: Gauge::default(),
         });
         let mut task = JoinSet::new();
-        task.spawn(follow_lists(state.clone()));
+        task.spawn(follow_lists(
+            state.clone(),
+            NetworkClock::load(data_directory),
+        ));
         Self {
             state,
             _task: Arc::new(task),
@@ -346,10 +344,10 @@ impl SubscriberState {
     }
 }
 
-async fn follow_lists(state: Arc<SubscriberState>) {
+async fn follow_lists(state: Arc<SubscriberState>, clock: NetworkClock) {
     let timing = state.store.timing;
     let mut retry_delay = timing.min_retry_delay;
-    let mut rounds = Rounds::new(&state);
+    let mut rounds = Rounds::new(&state, clock);
     let mut pause = state.is_paused.subscribe();
     loop {
         let max_pause = PAUSED_INTERVAL_FACTOR * state.store.get_update_interval();

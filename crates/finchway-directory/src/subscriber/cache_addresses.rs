@@ -13,7 +13,6 @@ use crate::{NetworkView, settings::ServerAddress};
 const FILE_NAME: &str = "guard-addresses.json";
 const VERSION: u32 = 1;
 
-#[derive(Default)]
 pub struct CacheAddresses {
     addresses: Mutex<BTreeMap<Identity, Vec<SocketAddr>>>,
     data_directory: Option<Arc<DataDirectory>>,

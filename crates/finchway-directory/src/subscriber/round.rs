@@ -48,13 +48,13 @@ pub struct Rounds<'a> {
 }
 
 impl<'a> Rounds<'a> {
-    pub fn new(state: &'a SubscriberState) -> Self {
+    pub fn new(state: &'a SubscriberState, clock: NetworkClock) -> Self {
         Self {
             state,
             referred_caches: Vec::new(),
             referred_relay_count: 0,
             incomplete_since: None,
-            clock: NetworkClock::default(),
+            clock,
             reserves: ReserveSearch::default(),
             is_clock_error_confirmed: false,
         }
@@ -205,6 +205,7 @@ impl<'a> Rounds<'a> {
             self.clock.set_time(server_time);
         }
         self.clock.advance_to(server_time.max(view_time));
+        self.clock.save_changes();
         self.is_clock_error_confirmed =
             view_time == 0 && (is_authority || self.is_clock_error_confirmed);
     }

@@ -209,6 +209,48 @@ async fn client_asks_the_authorities_if_its_guard_replays_expired_lists() {
     assert!(guard.run_client(usize::MAX).await.1);
 }
 
+/// To the restarted client, its lists are as old as after a stop of 10 minutes.
+#[tokio::test]
+async fn restarted_client_asks_the_authorities_if_its_guard_replays_the_lists_of_its_absence() {
+    let (network, host, now) = (Arc::new(Network::new(1, 3)), Host::new(), get_unix_time());
+    let authority_host = &network.authority_hosts[0];
+    let old_lists = network.sign_lists(0, now - 600);
+    let mut authority = serve_fixed_lists(authority_host, old_lists, now).await;
+    let client = start_stored_client(&network, &host);
+    wait_for_relay_count(&client, 3).await;
+    wait_until("the first round has ended", || client.is_current()).await;
+    stop_client(client, &host).await;
+    authority.shutdown().await;
+
+    let _authority = serve_fixed_lists(authority_host, network.sign_lists(1, now + 60), now).await;
+    let guard = Guard {
+        clock_offset_seconds: -600,
+        list_count: 1,
+        ..HEALTHY_GUARD
+    };
+    let _guard = JoinSet::from_iter([guard.serve_lists(network.clone(), Arc::default())]);
+    tokio::task::yield_now().await;
+    wait_for_relay_count(&start_stored_client(&network, &host), 4).await;
+}
+
+/// Its guard is the first relay host.
+fn start_stored_client(network: &Network, host: &Host) -> Subscriber {
+    let sources = DownloadSources {
+        guards: vec![network.relay_hosts[0].key.get_identity()],
+        ..Default::default()
+    };
+    let directory = Some(host.data_directory.clone());
+    Subscriber::start_with_sources(network.settings.clone(), directory, sources).unwrap()
+}
+
+async fn stop_client(client: Subscriber, host: &Host) {
+    drop(client);
+    wait_until("the client has stopped", || {
+        Arc::strong_count(&host.data_directory) == 1
+    })
+    .await;
+}
+
 /// The guard serves lists of 10 minutes ago that lack a relay, and reports `guard_time`.
 async fn check_recovery(guard_time: UnixTime) {
     let (network, now) = (Network::new(1, 3), get_unix_time());
@@ -257,14 +299,9 @@ async fn host_asks_its_unlisted_guard_at_its_last_address_also_after_a_restart()
         let lists_without_guard = sign_lists_without_guard(&mut network, now + 61);
         let (guard, client_host) = (&network.relay_hosts[0], Host::new());
         let start_host = || {
-            let sources = DownloadSources {
-                guards: vec![guard.key.get_identity()],
-                ..Default::default()
-            };
-            let directory = Some(client_host.data_directory.clone());
-            let client =
-                Subscriber::start_with_sources(network.settings.clone(), directory, sources);
-            client.inspect(|client| client.set_hosting(true)).unwrap()
+            let client = start_stored_client(&network, &client_host);
+            client.set_hosting(true);
+            client
         };
         let authority_host = &network.authority_hosts[0];
         let mut authority =
@@ -277,9 +314,7 @@ async fn host_asks_its_unlisted_guard_at_its_last_address_also_after_a_restart()
         wait_for_relay_count(&client, 3).await;
         cache.shutdown().await;
         if has_restart {
-            drop(client);
-            let directory = &client_host.data_directory;
-            wait_until("the host has stopped", || Arc::strong_count(directory) == 1).await;
+            stop_client(client, &client_host).await;
             client = start_host();
             assert_eq!(client.get_view().get_relay_count(), 3);
         }
