@@ -24,6 +24,11 @@ And a hostile store could always make the service return every minute, by reject
 
 The cost is about 53 fetches an hour for eight stores, beside 6 uploads. By arithmetic, eight independent checks find a total loss after about a minute on average, and after 10 minutes at worst.
 
+That was still longer than the 30 s for which a request waits. So every 15 to 20 s, the service now brings its next check forward, or its next retry if no store has the descriptor. A client asks again every 4 s, so a total loss delays a request instead of failing it.
+Spreading the existing checks evenly would have cost nothing, but left gaps of 2 minutes. The periods of a testing network are shorter than that interval, so only `early_check_takes_the_earliest_confirmed_store_before_any_failed_one` covers it, and the 30 s are a calculation.
+
+Cost: about 200 fetches an hour instead of 53. The stores together see a service's outage within 20 s; a hostile one could already do so within a minute.
+
 ## What a store answers meanwhile
 
 A relay cannot tell an old disk from a current one, so it treats every start alike. For 15 minutes, its answer for a key without an accepted upload since the start is *provisional*.

@@ -11,6 +11,7 @@ mod day;
 mod descriptor;
 mod key_name;
 mod name;
+mod revision;
 pub(crate) mod seeds;
 mod service_key;
 mod store_answer;

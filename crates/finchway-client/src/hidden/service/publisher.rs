@@ -40,6 +40,12 @@ const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// A store keeps a descriptor for three hours.
 const REFRESH_INTERVAL: std::ops::Range<Duration> =
     Duration::from_mins(60)..Duration::from_mins(90);
+/// One of today's stores is checked within this time, so that a request, which waits for 30 s, outlasts
+/// a loss at all of them.
+const EARLY_CHECK_INTERVAL: std::ops::Range<Duration> =
+    Duration::from_secs(15)..Duration::from_secs(20);
+/// The sequence numbers that each second of the directory's time has room for.
+const SEQUENCE_NUMBERS_PER_SECOND: u64 = 1024;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The longest retry delay, as a fraction of the check interval. That is 60 s in a public network.
 const MAX_RETRY_FRACTION: f64 = 0.1;
@@ -118,6 +124,9 @@ pub struct Publisher {
     exchanges: FuturesUnordered<BoxFuture<'static, ExchangeResult>>,
     /// That of the latest view, without which there is no exchange.
     check_interval: Duration,
+    early_check_time: Instant,
+    /// That of the latest descriptor of any day. It follows the time, so it also grows across restarts.
+    sequence_number: u64,
     latest_failure: Option<String>,
 }
 
@@ -131,6 +140,8 @@ impl Publisher {
             editions: HashMap::new(),
             exchanges: FuturesUnordered::new(),
             check_interval: Duration::ZERO,
+            early_check_time: Instant::now() + EARLY_CHECK_INTERVAL.start,
+            sequence_number: 0,
             latest_failure: None,
         }
     }
@@ -248,7 +259,12 @@ impl Publisher {
                 || edition.refresh_deadline <= view.get_time()
                 || (day == today && edition.descriptor.is_none())
             {
-                edition.revision = edition.revision.saturating_add(1);
+                let name = self.state.key.get_name();
+                let previous_number = name.decode_revision(day, edition.revision).unwrap_or(0);
+                self.sequence_number = (self.sequence_number.max(previous_number))
+                    .max(view.get_time() * SEQUENCE_NUMBERS_PER_SECOND)
+                    .saturating_add(1);
+                edition.revision = name.encode_revision(day, self.sequence_number);
                 let clients = self.authorized_clients.as_deref();
                 let descriptor = ServiceDescriptor::seal(
                     &self.state.key,
@@ -275,6 +291,10 @@ impl Publisher {
             }
             let stores = &edition.store_list;
             edition.stores.retain(|store, _| stores.contains(store));
+            if day == today && self.early_check_time <= now {
+                self.early_check_time = now + create_rng().random_range(EARLY_CHECK_INTERVAL);
+                advance_next_exchange(edition.stores.values_mut(), now);
+            }
             let stores = stores.iter().filter(|store| !self.node.is_excluded(store));
             for store in stores.filter_map(|store| view.get_relay(store)) {
                 let state = match edition.stores.get(&store.identity) {
@@ -405,6 +425,18 @@ impl Publisher {
     }
 }
 
+/// Makes the earliest check due at `now`, or the earliest retry if no store has confirmed the descriptor.
+fn advance_next_exchange<'a>(states: impl Iterator<Item = &'a mut StoreState>, now: Instant) {
+    let times = states.filter_map(|state| match state {
+        StoreState::Confirmed { check_time } => Some((0, check_time)),
+        StoreState::Failed { retry_time, .. } => Some((1, retry_time)),
+        _ => None,
+    });
+    if let Some((_, time)) = times.min() {
+        *time = now;
+    }
+}
+
 /// Uploads `descriptor`, or fetches what `store` holds if `is_check`.
 async fn exchange_with_store(
     node: Arc<HiddenNode>,
@@ -442,5 +474,35 @@ async fn exchange_with_store(
         day,
         store: store.identity,
         descriptor,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn early_check_takes_the_earliest_confirmed_store_before_any_failed_one() {
+        let now = Instant::now();
+        let confirm = |seconds| StoreState::Confirmed {
+            check_time: now + Duration::from_secs(seconds),
+        };
+        let fail = |seconds| StoreState::Failed {
+            failure_count: 9,
+            retry_time: now + Duration::from_secs(seconds),
+        };
+        for (mut states, expected) in [
+            (
+                [confirm(600), fail(5), confirm(500)],
+                [confirm(600), fail(5), confirm(0)],
+            ),
+            (
+                [fail(60), fail(50), StoreState::Checking],
+                [fail(60), fail(0), StoreState::Checking],
+            ),
+        ] {
+            advance_next_exchange(states.iter_mut(), now);
+            assert!(states == expected);
+        }
     }
 }

@@ -27,6 +27,24 @@ const STORE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct DescriptorVersion {
     day: Day,
     revision: u64,
+    /// Orders the descriptors of all days. A service of release 0.4 has none.
+    sequence_number: Option<u64>,
+}
+
+impl DescriptorVersion {
+    fn new(name: &ServiceName, day: Day, revision: u64) -> Self {
+        Self {
+            day,
+            revision,
+            sequence_number: name.decode_revision(day, revision),
+        }
+    }
+
+    /// The first descriptor of a day is sealed before the last ones of the previous day.
+    fn is_sealed_after(self, other: Self) -> bool {
+        (self.sequence_number.zip(other.sequence_number))
+            .map_or(self > other, |(number, other_number)| number > other_number)
+    }
 }
 
 pub struct FetchedDescriptor {
@@ -75,7 +93,7 @@ impl AnswerTally {
         match opened {
             Some((revision, Ok(_))) if revision < self.rejection_revision => {}
             Some((revision, Ok(contents))) => {
-                let version = DescriptorVersion { day, revision };
+                let version = DescriptorVersion::new(name, day, revision);
                 if !is_provisional || (self.best.as_ref()).is_none_or(|best| version > best.version)
                 {
                     self.best = Some(FetchedDescriptor {
@@ -87,7 +105,9 @@ impl AnswerTally {
             }
             _ if is_provisional => self.has_provisional_answer = true,
             Some((revision, Err(OpenError::NotAuthorized)))
-                if Some(DescriptorVersion { day, revision }) <= self.authorized_version =>
+                if self.authorized_version.is_some_and(|version| {
+                    !DescriptorVersion::new(name, day, revision).is_sealed_after(version)
+                }) =>
             {
                 self.has_provisional_answer = true;
             }
@@ -279,16 +299,29 @@ mod tests {
             instance_key: OnionPublicKey([1; 32]),
             entries: Vec::new(),
         };
-        let authorized_version = DescriptorVersion {
-            day: Day(1),
-            revision: 5,
-        };
-        for (day, revision, expected_error) in [
-            (Day(1), 4, StreamError::StoresCatchingUp),
-            (Day(0), 9, StreamError::StoresCatchingUp),
-            (Day(1), 6, StreamError::ServiceNotAuthorized),
-            (Day(2), 1, StreamError::ServiceNotAuthorized),
+        let name = key.get_name();
+        let encode = |day, number| name.encode_revision(Day(day), number);
+        // Each case has the authorized revision of day 1. The first four are of release 0.4.
+        for (authorized_revision, day, revision, expected_error) in [
+            (5, Day(1), 4, StreamError::StoresCatchingUp),
+            (5, Day(0), 9, StreamError::StoresCatchingUp),
+            (5, Day(1), 6, StreamError::ServiceNotAuthorized),
+            (5, Day(2), 1, StreamError::ServiceNotAuthorized),
+            (5, Day(2), encode(2, 1), StreamError::ServiceNotAuthorized),
+            (
+                encode(1, 5),
+                Day(2),
+                encode(2, 4),
+                StreamError::StoresCatchingUp,
+            ),
+            (
+                encode(1, 5),
+                Day(2),
+                encode(2, 6),
+                StreamError::ServiceNotAuthorized,
+            ),
         ] {
+            let authorized_version = DescriptorVersion::new(&name, Day(1), authorized_revision);
             let mut tally = AnswerTally::new(day, Some(authorized_version));
             let descriptor =
                 ServiceDescriptor::seal(&key, day, revision, &contents, Some(&other_clients));
