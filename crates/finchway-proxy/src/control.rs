@@ -8,7 +8,7 @@ mod service_table;
 
 use std::{
     fs, io,
-    os::unix::fs::{FileTypeExt, PermissionsExt},
+    os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -93,7 +93,7 @@ fn bind_socket(path: &Path) -> io::Result<UnixListener> {
     }
     let socket = UnixSocket::new_stream()?;
     socket.bind(path)?;
-    fs::set_permissions(path, fs::Permissions::from_mode(0o600))?;
+    finchway_storage::restrict_socket_file(path)?;
     socket.listen(MAX_CONNECTIONS as u32)
 }
 

@@ -3,11 +3,14 @@
 use std::{
     fs::{self, DirBuilder, File, Metadata},
     io::{self, ErrorKind, Write},
-    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown},
+    os::unix::fs::{
+        DirBuilderExt, FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown,
+    },
     path::Path,
     process,
 };
 
+use rustix::fs::{AtFlags, Gid, Mode, OFlags, Uid, chownat};
 use serde::{
     Deserialize, Serialize,
     de::{DeserializeOwned, IgnoredAny},
@@ -47,14 +50,34 @@ pub fn open_lock_file(path: &Path) -> io::Result<File> {
 }
 
 /// Keeps a file that root has created at `path` usable by the daemon that owns the directory.
-fn give_to_directory_owner(file: &File, path: &Path) {
+pub fn give_to_directory_owner(file: &File, path: &Path) {
     if file.metadata().is_ok_and(|metadata| metadata.uid() == 0)
         && let Ok(directory) = fs::metadata(path.with_file_name("."))
         && directory.uid() != 0
-        && let Err(error) = fchown(file, Some(directory.uid()), Some(directory.gid()))
+        && let Err(error) = chownat(
+            file,
+            "",
+            Some(Uid::from_raw(directory.uid())),
+            Some(Gid::from_raw(directory.gid())),
+            AtFlags::EMPTY_PATH,
+        )
     {
         tracing::warn!("cannot give {path:?} to the owner of its directory: {error}");
     }
+}
+
+/// Makes the socket that has just been bound to `path` private, and treats it like a new file. The
+/// directory's owner may have replaced it meanwhile.
+pub fn restrict_socket_file(path: &Path) -> io::Result<()> {
+    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let file = File::from(rustix::fs::open(path, flags, Mode::empty())?);
+    let metadata = file.metadata()?;
+    if !metadata.file_type().is_socket() || metadata.nlink() != 1 {
+        return Err(io::Error::other("another file has replaced the socket"));
+    }
+    fs::set_permissions(path, fs::Permissions::from_mode(PRIVATE_FILE_MODE))?;
+    give_to_directory_owner(&file, path);
+    Ok(())
 }
 
 /// Excludes a concurrent `finchway keygen`, which does not take the daemon's lock.

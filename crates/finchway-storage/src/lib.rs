@@ -25,7 +25,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::state_writer::StateWriter;
 pub use crate::{
     error::StorageError,
-    file::{load_state, store_state},
+    file::{give_to_directory_owner, load_state, restrict_socket_file, store_state},
     identity_key::{load_identity_key, load_or_create_identity_key, load_or_store_identity_key},
     key_file::{StoredKey, load_key, load_or_store_key},
     state_writer::{PendingWrite, WritePause},

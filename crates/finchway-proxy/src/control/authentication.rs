@@ -32,6 +32,7 @@ impl Cookie {
             .create_new(true)
             .mode(0o600)
             .open(&path)?;
+        finchway_storage::give_to_directory_owner(&file, &path);
         file.write_all(&secret)?;
         Ok(Self { path, secret })
     }

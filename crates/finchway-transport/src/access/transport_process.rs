@@ -3,6 +3,7 @@
 use std::{
     io,
     net::SocketAddr,
+    os::unix::fs::MetadataExt,
     path::Path,
     pin::pin,
     process::Stdio,
@@ -83,6 +84,13 @@ impl TransportProcess {
             .stderr(Stdio::null())
             // This also keeps a terminal's SIGINT from it, while the client still sends its resets.
             .process_group(0);
+        // Root's state files would lock the owner of the data directory out.
+        if let Ok(owner) = std::fs::metadata(state_directory.with_file_name("."))
+            && owner.uid() != 0
+            && rustix::process::geteuid().is_root()
+        {
+            command.uid(owner.uid()).gid(owner.gid());
+        }
         let (sender, state) = watch::channel(None);
         let connection_attempt = Arc::new(Notify::new());
         let mut supervisor = Supervisor {

@@ -92,7 +92,7 @@ impl StatusServer {
 /// A client's report lists its paths, and a directory that the operator created may be public.
 fn bind_private_socket(path: PathBuf) -> io::Result<UnixListener> {
     let listener = UnixListener::bind(&path)?;
-    fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
+    finchway_storage::restrict_socket_file(&path)?;
     Ok(listener)
 }
 

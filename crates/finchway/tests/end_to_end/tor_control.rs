@@ -99,3 +99,41 @@ fn onionshare_shares_a_file() {
     send_signal(process.id(), Signal::TERM);
     process.wait().unwrap();
 }
+
+#[test]
+fn killed_client_of_root_leaves_only_files_of_the_directorys_owner() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: this test needs root");
+    }
+    let testnet = Testnet::start_minimal();
+    let (client, guard) = (testnet.get_node("client0"), testnet.get_node("guard0"));
+    let directory = client.config.parent().unwrap();
+    kill_node(client);
+    edit_config(
+        client,
+        &format!(
+            r#"control_socket = "data/control"
+            bridges = "mock 127.0.0.1:9 {}"
+            transport_programs.mock = ["sh", "-c", "mkdir $TOR_PT_STATE_LOCATION; cat"]"#,
+            guard.identity
+        ),
+    );
+    run_script(&format!(
+        "chmod a+x {0:?}/..; chown -R 4242:4242 {0:?}",
+        directory
+    ));
+    let mut process = BackgroundProcess::start_daemon("client", &client.config);
+    wait_until("the client has created its files", || {
+        ["transports", "control.authcookie"]
+            .iter()
+            .all(|name| directory.join("data").join(name).exists())
+            && create_status_command(&client.config)
+                .output()
+                .unwrap()
+                .stdout
+                .starts_with(b"finchway")
+    });
+    process.stop(Signal::KILL);
+    let names = run_script(&format!("find {directory:?}/data -uid 0 ! -name '.*'"));
+    assert_eq!(String::from_utf8_lossy(&names), "");
+}
