@@ -5,6 +5,26 @@ use std::{fs, io::Write, thread};
 use crate::support::*;
 
 #[test]
+fn failure_counters_exist_before_the_first_failure() {
+    let testnet = Testnet::start_minimal();
+    let address = testnet.get_node("exit0").metrics_address;
+    let mut command = create_command("curl");
+    let text = command
+        .arg("-s")
+        .arg(format!("{address}/metrics"))
+        .read_text();
+    for series in [
+        r#"exit_stream_failures_total{reason="connection_refused"} 0"#,
+        r#"exit_stream_failures_total{reason="resolver_failed"} 0"#,
+        "circuits_refused_total{",
+        "circuit_teardowns_total{",
+        "streams_evicted_total{",
+    ] {
+        assert_contains(&text, series);
+    }
+}
+
+#[test]
 fn status_describes_every_kind_of_daemon() {
     let server = start_echo_server();
     let testnet = Testnet::start_with_endpoint(server);

@@ -19,6 +19,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use serde::{Deserialize, Serialize};
+use strum::VariantArray;
 use tokio::{net::TcpStream, time::timeout};
 
 use super::{
@@ -89,6 +90,16 @@ impl ExitHost {
             refreshes: Throttle::new(REFRESH_INTERVAL),
             warnings: Throttle::new(WARNING_INTERVAL),
         };
+        // Prometheus counts no increase from an absent series.
+        for reason in ResetReason::VARIANTS
+            .iter()
+            .filter(|reason| reason.is_open_failure())
+        {
+            drop(
+                host.failure_counts
+                    .get_or_create(&[("reason", reason.into())]),
+            );
+        }
         registry.register(
             "exit_stream_failures",
             "Streams that the exit could not open",
