@@ -114,6 +114,8 @@ struct AuthorityState {
     histories: Mutex<HistoryTable>,
     capacities: Mutex<CapacityTable>,
     test_allowance: Mutex<TestAllowance>,
+    /// The relays that have tested their lines before the first signature, and publish afterwards.
+    tested_identities: Mutex<Vec<Identity>>,
     clock_steps: Mutex<ClockSteps>,
     recent_relays: Mutex<RecentRelays>,
     history_reports: Mutex<HistoryReports>,
@@ -165,6 +167,7 @@ impl Authority {
                 Some(_) => CapacityTable::load(&data_directory),
                 None => CapacityTable::default(),
             }),
+            tested_identities: Mutex::default(),
             test_allowance: Mutex::new(TestAllowance::new(store.get_settings().testing_network)),
             clock_steps: Mutex::new(ClockSteps::load(&data_directory)),
             recent_relays: Mutex::default(),

@@ -248,14 +248,11 @@ impl Publisher {
         servers.shuffle(&mut rand::rng());
         let connector = Connector::new(Some(&self.state.identity_key));
         let mut dialer = Dialer::new(&connector, servers).count_traffic_in(store);
-        loop {
-            let connection = dialer.connect_next().await?;
-            let counter = store.metrics.traffic_bytes.clone();
-            let result = measure_line(connection, &connector, max_uplink_rate, counter).await;
-            if result.is_ok() || dialer.is_exhausted() {
-                return result;
-            }
-        }
+        let connection = dialer.connect_next().await?;
+        // Attempts that are still in progress would occupy their authorities.
+        drop(dialer);
+        let counter = store.metrics.traffic_bytes.clone();
+        measure_line(connection, &connector, max_uplink_rate, counter).await
     }
 
     /// Returns whether every authority runs on this host, so that [`Self::measure_line`] has no peer.

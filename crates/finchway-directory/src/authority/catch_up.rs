@@ -227,9 +227,19 @@ async fn wait_for_relays(state: &AuthorityState) {
     let quiet_period = timing.epoch.mul_f64(QUIET_EPOCHS).max(MIN_QUIET_PERIOD);
     let deadline = Instant::now() + MAX_ARRIVAL_PERIOD.min(MAX_ARRIVAL_EPOCHS * timing.epoch);
     let (mut settled_count, mut settled_at) = (get_relay_count(), Instant::now());
+    // On a crowded line, their tests outlast the quiet period.
+    let are_most_testing = || {
+        let identities = state.tested_identities.lock().clone();
+        let table = state.table.lock();
+        2 * identities
+            .iter()
+            .filter(|identity| !table.has_relay(identity))
+            .count()
+            > identities.len()
+    };
     while Instant::now() < deadline.min(settled_at + quiet_period) {
         sleep(timing.min_retry_delay).await;
-        if get_relay_count() > settled_count + settled_count / 100 {
+        if get_relay_count() > settled_count + settled_count / 100 || are_most_testing() {
             (settled_count, settled_at) = (get_relay_count(), Instant::now());
         }
     }

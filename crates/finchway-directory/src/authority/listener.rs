@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
@@ -82,8 +82,15 @@ impl RequestHandler for AuthorityState {
     }
 
     fn grant_test(&self, peer: Peer) -> io::Result<TestGrant<impl TestMeter>> {
-        (peer.identity).ok_or_else(|| io::Error::other("expected an authenticated relay"))?;
-        self.test_allowance.lock().grant_test(peer.address)
+        let identity =
+            (peer.identity).ok_or_else(|| io::Error::other("expected an authenticated relay"))?;
+        let grant = self.test_allowance.lock().grant_test(peer.address)?;
+        let mut identities = self.tested_identities.lock();
+        // The allowance bounds their number.
+        if !self.has_latest_list.load(Ordering::Relaxed) && !identities.contains(&identity) {
+            identities.push(identity);
+        }
+        Ok(grant)
     }
 
     /// Answers a publication after the reachability test, so that the operator sees its result.

@@ -90,6 +90,10 @@ impl RelayTable {
         self.relays.len()
     }
 
+    pub fn has_relay(&self, identity: &Identity) -> bool {
+        self.relays.contains_key(identity)
+    }
+
     pub fn get_claims(&self) -> Vec<Claim> {
         let claims = self.relays.values().map(|relay| {
             let claim = &relay.claim;

@@ -28,7 +28,7 @@ const CONNECTIONS_PER_SECOND: f64 = FIRST_TEST_CONNECTION_COUNT as f64 / 60.0;
 const MAX_CONNECTION_BURST: f64 = FIRST_TEST_CONNECTION_COUNT as f64 * 100.0;
 
 pub struct TestAllowance {
-    /// All relays of a testing network may start together, on one host.
+    /// All its relays may share one host, and its tests are limited only in how many overlap.
     testing_network: bool,
     connections: TokenBucket,
     host_counts: HashMap<IpNet, usize>,
@@ -45,13 +45,13 @@ pub struct ConnectionMeter {
 impl TestAllowance {
     pub fn new(testing_network: bool) -> Self {
         let now = Instant::now();
+        let connection_rate = match testing_network {
+            true => MAX_CONNECTION_BURST / MAX_TEST_DURATION.as_secs_f64(),
+            false => CONNECTIONS_PER_SECOND,
+        };
         Self {
             testing_network,
-            connections: TokenBucket::new(
-                CONNECTIONS_PER_SECOND,
-                MAX_CONNECTION_BURST,
-                now.into_std(),
-            ),
+            connections: TokenBucket::new(connection_rate, MAX_CONNECTION_BURST, now.into_std()),
             host_counts: HashMap::new(),
             interval_started_at: now,
             traffic: Arc::default(),
@@ -60,9 +60,7 @@ impl TestAllowance {
 
     pub fn grant_test(&mut self, address: IpAddr) -> io::Result<TestGrant<ConnectionMeter>> {
         let now = Instant::now();
-        if !self.testing_network {
-            self.charge_connection(get_host_network(address), now)?;
-        }
+        self.charge_connection(get_host_network(address), now)?;
         self.traffic.lock().record_connection(now);
         Ok(TestGrant {
             offer: TestOffer {
@@ -85,7 +83,8 @@ impl TestAllowance {
         if now - self.interval_started_at >= HOST_INTERVAL {
             (self.host_counts, self.interval_started_at) = (HashMap::new(), now);
         }
-        if self.host_counts.get(&host) >= Some(&MAX_HOST_CONNECTION_COUNT) {
+        if !self.testing_network && self.host_counts.get(&host) >= Some(&MAX_HOST_CONNECTION_COUNT)
+        {
             return Err(io::Error::other(format!(
                 "{host} has used its {MAX_HOST_CONNECTION_COUNT} test connections of this day"
             )));
@@ -114,6 +113,16 @@ impl TestMeter for ConnectionMeter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn testing_network_limits_only_the_tests_that_overlap() {
+        let (mut allowance, address) = (TestAllowance::new(true), [127, 0, 0, 1].into());
+        for _ in 0..2 {
+            let grants = (0..1000).filter(|_| allowance.grant_test(address).is_ok());
+            assert_eq!(grants.count(), MAX_CONNECTION_BURST as usize);
+            tokio::time::sleep(2 * MAX_TEST_DURATION).await;
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn connections_are_limited_for_each_host_and_in_total() {

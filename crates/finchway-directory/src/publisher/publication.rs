@@ -18,6 +18,9 @@ use crate::{
 /// A relay whose IPv4 fails for long publishes again after at most this many update intervals.
 const MAX_IPV4_RETRY_INTERVAL_COUNT: u32 = 4;
 
+/// A descriptor that stays out of the lists is published ever more rarely, down to this many intervals.
+const MAX_REPUBLICATION_INTERVAL_COUNT: u32 = 8;
+
 /// The content of [`Response::Accepted`].
 #[derive(Clone, Copy)]
 pub struct Acceptance {
@@ -45,12 +48,20 @@ async fn maintain_publication(state: Arc<PublisherState>, authority: Identity) {
     let mut accepted_run_id = None;
     let mut retry_delay = timing.min_retry_delay;
     let mut ipv4_retry_delay = timing.min_retry_delay;
+    // The intervals after the latest publication in which its record may be missing, and those that remain.
+    let (mut interval_count, mut remaining_count) = (1, 0u32);
     let mut is_pending = true;
     loop {
         let interval = state.store.get_update_interval();
         let known_run_id = starts.borrow().get(&authority).copied();
         let mut delay = interval + timing.epoch;
-        if is_pending || !(state.is_withdrawn() || is_record_listed(&state, &authority)) {
+        remaining_count = remaining_count.saturating_sub(1);
+        if is_pending || state.is_withdrawn() || is_record_listed(&state, &authority) {
+            (interval_count, remaining_count) = (1, 0);
+        } else if remaining_count == 0 {
+            is_pending = true;
+        }
+        if is_pending {
             // An attempt from a former address would only end in a timeout.
             let result = tokio::select! {
                 result = publish_descriptor(&state, &connector, authority) => result,
@@ -62,8 +73,10 @@ async fn maintain_publication(state: Arc<PublisherState>, authority: Identity) {
             is_pending = result.is_err();
             if let Ok(acceptance) = &result {
                 accepted_run_id = Some(acceptance.run_id);
-                // Long enough for the descriptor to come back in a list.
-                delay *= 2;
+                // Long enough for the descriptor to come back in a list. An authority that needs longer
+                // is starting or overloaded.
+                interval_count = MAX_REPUBLICATION_INTERVAL_COUNT.min(2 * interval_count);
+                remaining_count = interval_count;
                 retry_delay = timing.min_retry_delay;
                 is_pending = lacks_ipv4_listing(&state, authority, acceptance);
                 if is_pending {

@@ -146,7 +146,16 @@ impl<'a> Rounds<'a> {
                         "{} is starting, and waits for relays or for a majority of the authorities",
                         self.state.get_access().describe_address(server.address)
                     );
+                    let has_other_start =
+                        last_failure.is_err_and(|error: io::Error| error.kind() == STARTING_KIND);
                     last_failure = Err(io::Error::new(STARTING_KIND, message));
+                    // In a new network, every relay would otherwise ask every authority in every round.
+                    if has_other_start
+                        && self.state.relay_identity.is_some()
+                        && store.get_lists().is_empty()
+                    {
+                        break;
+                    }
                 }
                 Ok((
                     authority,

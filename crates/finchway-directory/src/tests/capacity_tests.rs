@@ -33,7 +33,7 @@ use crate::{
     time::Timing,
 };
 
-async fn request_test(key: Option<&IdentityKey>, host: &Host) -> io::Result<Connection> {
+pub async fn request_test(key: Option<&IdentityKey>, host: &Host) -> io::Result<Connection> {
     let mut connection = Connection::open(&Connector::new(key), host.get_server_address()).await?;
     let response = connection.send_request(&Request::TestCapacity, MAX_SMALL_MESSAGE_SIZE);
     match response.await? {

@@ -1,14 +1,25 @@
 //! Authorities that start with old or no state.
 
-use std::time::Duration;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use tokio::time::sleep;
+use finchway_transport::tls::Accepted;
+use parking_lot::Mutex;
+use tokio::{task::JoinSet, time::sleep};
 
 use super::{
-    fixture::{Network, wait_for_relay_count, wait_until},
+    capacity_tests::request_test,
+    fixture::{Host, Network, wait_for_relay_count, wait_until},
     synthetic::deliver_lists,
 };
-use crate::{Subscriber, store::ListStore, time::get_unix_time};
+use crate::{
+    Subscriber,
+    message::{Request, Response, encode_message, read_request, write_bytes},
+    store::ListStore,
+    time::get_unix_time,
+};
 
 /// Saves lists on each authority's disk in which all relay hosts have `first_listed_hour` 0.
 async fn save_old_lists(network: &Network) {
@@ -63,6 +74,84 @@ async fn first_list_waits_for_relays_that_start_one_by_one() {
         relays
     };
     assert_eq!(tokio::join!(count_first_relays(&client), start_relays).0, 4);
+}
+
+#[tokio::test]
+async fn first_list_waits_for_relays_that_test_their_lines() {
+    let network = Network::new(1, 3);
+    let _authority = network.start_authority(0).await;
+    for host in &network.relay_hosts {
+        request_test(Some(&host.key), &network.authority_hosts[0])
+            .await
+            .unwrap();
+    }
+    let (client, _first_relay) = (network.start_client(), network.start_relay(0).await);
+    let start_others = async {
+        sleep(Duration::from_secs(5)).await;
+        [network.start_relay(1).await, network.start_relay(2).await]
+    };
+    assert_eq!(tokio::join!(count_first_relays(&client), start_others).0, 3);
+}
+
+/// Answers like an authority that never signs, and notes when it gets each kind of request.
+async fn serve_starting_authority(host: &Host, requests: Arc<RequestTimes>) -> JoinSet<()> {
+    let address = host.address.ip();
+    let serve = async move |mut accepted: Accepted| {
+        let (times, response) = match read_request(&mut accepted.stream).await {
+            Ok(Request::Publish(_)) => (
+                &requests.publications,
+                Response::Accepted { run_id: 1, address },
+            ),
+            Ok(_) => (
+                &requests.downloads,
+                Response::Starting {
+                    run_id: 1,
+                    relay_count: 0,
+                    server_time: get_unix_time(),
+                },
+            ),
+            Err(_) => return,
+        };
+        times.lock().push(Instant::now());
+        let _ = write_bytes(&mut accepted.stream, &encode_message(&response)).await;
+    };
+    host.listen(serve).await
+}
+
+#[derive(Default)]
+struct RequestTimes {
+    publications: Mutex<Vec<Instant>>,
+    downloads: Mutex<Vec<Instant>>,
+}
+
+#[tokio::test]
+async fn new_relay_asks_only_some_starting_authorities_in_a_round() {
+    let (network, requests) = (Network::new(9, 1), Arc::<RequestTimes>::default());
+    let mut authorities = Vec::new();
+    for host in &network.authority_hosts {
+        authorities.push(serve_starting_authority(host, requests.clone()).await);
+    }
+    let relay = network.start_relay(0).await;
+    wait_until("the first round has ended", || {
+        relay.publisher.get_subscriber().is_current()
+    })
+    .await;
+    assert!(requests.downloads.lock().len() < authorities.len());
+}
+
+#[tokio::test]
+async fn relay_repeats_its_publication_to_a_starting_authority_ever_more_rarely() {
+    let (network, requests) = (Network::new(1, 1), Arc::<RequestTimes>::default());
+    let _authority = serve_starting_authority(&network.authority_hosts[0], requests.clone()).await;
+    let _relay = network.start_relay(0).await;
+    // A constant delay is at most 5 s. Four intervals with their jitter are at least 6 s.
+    wait_until("a delay has grown", || {
+        let times = requests.publications.lock();
+        times
+            .windows(2)
+            .any(|pair| pair[1] - pair[0] >= Duration::from_secs(6))
+    })
+    .await;
 }
 
 #[tokio::test]

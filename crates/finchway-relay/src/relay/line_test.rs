@@ -64,6 +64,7 @@ impl RelayState {
                 && self.uplink.has_quota_for_first_test()
             {
                 let ceiling = self.server.data_path.get_uplink().get_ceiling();
+                let start_time = Instant::now();
                 match self.publisher.measure_line(ceiling).await {
                     Ok(rates) => {
                         let LineRates { uplink, downlink } = rates;
@@ -72,6 +73,8 @@ impl RelayState {
                     }
                     Err(error) => tracing::debug!("cannot test the line: {error}"),
                 }
+                // A test that has failed slowly may have overloaded its authority.
+                delay = delay.max(start_time.elapsed());
                 sleep(delay).await;
                 delay = MAX_RETRY_DELAY.min(2 * delay);
             }
