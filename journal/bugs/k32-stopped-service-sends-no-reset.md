@@ -22,3 +22,11 @@ The service first fetches from each store, and replaces only its own descriptor.
 A visitor of 0.4 whose reset is still queued when the circuits close still waits.
 
 **Test.** `visitor_that_was_offline_during_the_stop_gets_a_reset`.
+
+## A stop across midnight
+
+`visitor_that_was_offline_during_the_stop_gets_a_reset` failed once. Its service had started 19 s before the end of a testing network's day, and its stop of 25 s ended in the next one.
+The first descriptor of that day was not due yet when the stop began, so there was none to replace, and the visitor asked only the new day's stores. The withdrawal now covers every day for which the service would upload, also at stores that hold nothing.
+No test sets the time of day, so that one covers the case in about one run of 30.
+
+Cost: in a day's last hours, the stores of two days get their withdrawals together, even if the later day had no descriptor.

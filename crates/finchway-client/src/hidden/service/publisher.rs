@@ -4,7 +4,7 @@
 //! service then *checks* the store with a fetch. `journal/bugs/n-stores-lose-their-disks.md` has the alternatives.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -182,23 +182,26 @@ impl Publisher {
             return;
         };
         let (contents, mut withdrawals) = (self.create_contents(), Vec::new());
-        for (&day, edition) in &self.editions {
-            let Some(descriptor) = &edition.descriptor else {
-                continue;
-            };
+        // A day can have begun during the stop, or be about to begin, before its first descriptor.
+        for day in view.get_upload_days() {
+            let descriptor =
+                (self.editions.get(&day)).and_then(|edition| edition.descriptor.as_deref());
+            let name = self.state.key.get_name();
+            let revision = descriptor.map_or_else(
+                || name.encode_revision(day, self.sequence_number),
+                ServiceDescriptor::get_revision,
+            );
             let withdrawal = ServiceDescriptor::seal_withdrawal(
                 &self.state.key,
                 day,
-                descriptor.get_revision().saturating_add(1),
+                revision.saturating_add(1),
                 &contents,
                 self.authorized_clients.as_deref(),
             );
             let withdrawal = Arc::new(withdrawal.expect("the same contents have been sealed"));
-            for store in edition
-                .stores
-                .keys()
-                .filter_map(|store| view.get_relay(store))
-            {
+            let stores = BTreeSet::from_iter(view.select_stores(day, &name.blind(day)).concat());
+            let stores = stores.iter().filter(|store| !self.node.is_excluded(store));
+            for store in stores.filter_map(|store| view.get_relay(store)) {
                 let (node, state, withdrawal) =
                     (self.node.clone(), self.state.clone(), withdrawal.clone());
                 let exchange = move |is_check| {
@@ -215,7 +218,7 @@ impl Publisher {
                 withdrawals.push(async move {
                     for _ in 0..WITHDRAWAL_ATTEMPT_COUNT {
                         if let Ok(answer) = exchange(true).await.answer
-                            && (answer.descriptor.as_ref() != Some(descriptor)
+                            && (answer.descriptor.as_ref() != descriptor
                                 || exchange(false).await.answer.is_ok())
                         {
                             return;
