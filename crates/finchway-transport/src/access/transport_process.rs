@@ -12,6 +12,7 @@ use std::{
 };
 
 use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::thread::{CapabilitySet, capabilities};
 use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, copy, sink},
     net::TcpStream,
@@ -88,6 +89,9 @@ impl TransportProcess {
         if let Ok(owner) = std::fs::metadata(state_directory.with_file_name("."))
             && owner.uid() != 0
             && rustix::process::geteuid().is_root()
+            && capabilities(None)?
+                .effective
+                .contains(CapabilitySet::SETUID | CapabilitySet::SETGID)
         {
             command.uid(owner.uid()).gid(owner.gid());
         }

@@ -5,7 +5,7 @@ use std::{
     io::{BufRead, BufReader, Read, Write},
     os::unix::{fs::PermissionsExt, net::UnixStream},
     path::PathBuf,
-    process::Stdio,
+    process::{Command, Stdio},
 };
 
 use rustix::process::Signal;
@@ -122,16 +122,17 @@ fn killed_client_of_root_leaves_only_files_of_the_directorys_owner() {
         "chmod a+x {0:?}/..; chown -R 4242:4242 {0:?}",
         directory
     ));
-    let mut process = BackgroundProcess::start_daemon("client", &client.config);
+    let mut process = BackgroundProcess::spawn(
+        Command::new(FINCHWAY)
+            .args(["client", "--config"])
+            .arg(&client.config),
+    );
     wait_until("the client has created its files", || {
-        ["transports", "control.authcookie"]
+        process.assert_running();
+        ["transports", "control.authcookie", "status.sock"]
             .iter()
             .all(|name| directory.join("data").join(name).exists())
-            && create_status_command(&client.config)
-                .output()
-                .unwrap()
-                .stdout
-                .starts_with(b"finchway")
+            && process.read_log().contains("serving SOCKS")
     });
     process.stop(Signal::KILL);
     let names = run_script(&format!("find {directory:?}/data -uid 0 ! -name '.*'"));
