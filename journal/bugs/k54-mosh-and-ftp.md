@@ -29,3 +29,15 @@ If no exit allows UDP to that address, the name is used. Streams are not pinned,
 Omitting the AAAA record when an A query has preceded it was rejected, because it would deny a record. A program that tries IPv6 first whatever the order still needs `-4`.
 
 **Test.** `run::name_resolves_to_ipv4_first_as_ftp_without_epsv_needs`, which fails on 0.4.0.
+
+## A later mosh session reached the first one's host
+
+An independent model's test started several sessions in one run. Each mosh-server takes port 60001, and the port kept its first address for the whole run. 2 of 8 second sessions never connected.
+
+A pin now belongs to a session. It ends when the program closes the session's last socket, or a minute after its flow has failed. A new flow continues a session only if that has lost its flow, or has had no answer for 5 s, as before mosh changes its socket.
+So a second session beside a working one follows its own ssh too. Keying the pin by the source port would break that change of sockets, and finding the owning process would take a scan of `/proc` for each flow.
+A second session that starts while the first is silent still goes to the first host.
+
+**Test.** `later_session_on_the_same_port_follows_its_own_stream`. By the old rule, all three cases get the first address.
+
+Cost: a lock and a clock reading for each answer.

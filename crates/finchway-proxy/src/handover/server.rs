@@ -1,6 +1,6 @@
 //! The client's end: turns each connection that `finchway run` hands over into a stream.
 
-use std::{error::Error, io, os::fd::OwnedFd, sync::Arc};
+use std::{error::Error, io, net::IpAddr, os::fd::OwnedFd, sync::Arc, time::Instant};
 
 use finchway_client::{
     ClientCore, DatagramFlow, IsolationToken, SocketHandover, StreamError, StreamFailure,
@@ -207,7 +207,12 @@ impl Session {
             Ok(socket_and_permit) => socket_and_permit,
             Err(error) => return self.report_failure(&handover, &*error),
         };
-        let mut flow = match self.open_flow(&handover).await {
+        let pin =
+            (self.addresses.lock()).select_flow_pin(&handover.host, handover.port, Instant::now());
+        let mut flow = match self
+            .open_flow(&handover, pin.as_ref().map(|pin| pin.address))
+            .await
+        {
             Ok(flow) => flow,
             Err(failure) => return self.report_failure(&handover, &failure),
         };
@@ -217,19 +222,29 @@ impl Session {
             tokio::select! {
                 message = socket.receive_message() => match message {
                     Some(FlowMessage::Datagram(payload)) => flow.send_datagram(&payload),
-                    _ => return flow.close().await,
+                    _ => break,
                 },
                 result = flow.receive_datagram() => match result {
-                    Ok(payload) => socket.send_datagram(&payload),
+                    Ok(payload) => {
+                        pin.iter().for_each(|pin| pin.record_answer(Instant::now()));
+                        socket.send_datagram(&payload);
+                    }
                     Err(_) => return,
                 },
             }
         }
+        if let Some(pin) = pin {
+            pin.record_close();
+        }
+        flow.close().await;
     }
 
-    async fn open_flow(&self, handover: &Handover) -> Result<DatagramFlow, StreamFailure> {
+    async fn open_flow(
+        &self,
+        handover: &Handover,
+        pinned_address: Option<IpAddr>,
+    ) -> Result<DatagramFlow, StreamFailure> {
         let (Handover { host, port, .. }, options) = (handover, self.create_options(handover));
-        let pinned_address = self.addresses.lock().select_flow_address(host, *port);
         // The exits that allow UDP may reach only another address of the name, such as its IPv4 one.
         if let Some(address) = pinned_address.map(|address| address.to_string())
             && let Ok(flow) = self
