@@ -1,7 +1,7 @@
 //! The program's view of the file system: its own `/run`, and none of the client's files.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     env,
     fs::{self, DirBuilder, File},
     io,
@@ -18,6 +18,7 @@ use rustix::{
     mount::{
         MountFlags, MountPropagationFlags, mount, mount_bind, mount_bind_recursive, mount_change,
     },
+    process::geteuid,
 };
 
 use super::replacements::{REPLACEMENT_DIRECTORY, Replacements};
@@ -63,7 +64,7 @@ pub fn hide_host_files(
         .chain(runtime_directory)
     {
         if path.starts_with(RUN_DIRECTORY) {
-            create_private_directory(&path)?;
+            create_directory(&path, 0o700)?;
         }
     }
     let mut kept_paths = Vec::from_iter(other_paths.iter().chain(&sockets));
@@ -137,9 +138,10 @@ fn mount_empty_directory(path: &Path, flags: MountFlags) -> Result<()> {
         .with_context(|| format!("cannot hide {path:?}"))
 }
 
-fn create_private_directory(path: &Path) -> io::Result<()> {
+/// Leaves an existing directory as it is.
+fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
     fs::create_dir_all(path.parent().unwrap_or(path))?;
-    DirBuilder::new().recursive(true).mode(0o700).create(path)
+    DirBuilder::new().recursive(true).mode(mode).create(path)
 }
 
 /// Creates `path` if it has been hidden with its directory.
@@ -160,17 +162,27 @@ struct KeptPath {
     given_path: PathBuf,
     path: PathBuf,
     descriptor: OwnedFd,
+    /// Of the user's own directories above both paths. gpg rejects a socket in one that is not private.
+    parent_modes: BTreeMap<PathBuf, u32>,
 }
 
 impl KeptPath {
     fn open(given_path: PathBuf) -> io::Result<Self> {
+        let path = given_path.canonicalize()?;
+        let parents = [&path, &given_path].map(|path| path.ancestors().skip(1));
+        let parent_modes = parents.into_iter().flatten().filter_map(|parent| {
+            let metadata = parent.metadata().ok()?;
+            (metadata.uid() == geteuid().as_raw())
+                .then(|| (parent.to_owned(), metadata.mode() | 0o700))
+        });
         Ok(Self {
+            parent_modes: parent_modes.collect(),
             descriptor: rustix::fs::open(
                 &given_path,
                 OFlags::PATH | OFlags::CLOEXEC,
                 Mode::empty(),
             )?,
-            path: given_path.canonicalize()?,
+            path,
             given_path,
         })
     }
@@ -186,6 +198,10 @@ impl KeptPath {
         let source = PathBuf::from(format!("/proc/self/fd/{}", self.descriptor.as_raw_fd()));
         for path in [&self.path, &self.given_path] {
             if !is_same_file(path, &source).unwrap_or(false) {
+                let parents = self.parent_modes.iter();
+                for (parent, &mode) in parents.filter(|(parent, _)| path.starts_with(parent)) {
+                    create_directory(parent, mode)?;
+                }
                 create_mount_point(path, source.is_dir())?;
                 mount_bind_recursive(&source, path)?;
             }

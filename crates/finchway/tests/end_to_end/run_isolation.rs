@@ -351,6 +351,25 @@ fn user_who_owns_no_system_file_has_both_guards() {
 }
 
 #[test]
+fn hidden_directory_of_an_allowed_socket_keeps_its_mode() {
+    run_in_namespaces(|| {
+        let testnet = Testnet::start_minimal();
+        run_script(
+            "mount -t tmpfs tmpfs /run; mkdir -m 711 /run/user; mkdir -m 700 /run/user/gnupg",
+        );
+        bind_host_socket(&testnet, "/run/user/gnupg/agent");
+        let (options, script) = (
+            ["--allow-socket=/run/user/gnupg/agent"],
+            "stat -c %a /run/user /run/user/gnupg",
+        );
+        assert_eq!(
+            create_script_command(&testnet, &options, script).read_text(),
+            "711\n700\n"
+        );
+    });
+}
+
+#[test]
 fn program_cannot_delete_a_denied_socket_and_reaches_an_allowed_runtime_directory() {
     run_in_namespaces(|| {
         let testnet = start_network_with_probe();
