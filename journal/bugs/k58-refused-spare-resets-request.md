@@ -6,4 +6,10 @@
 
 **Cause.** The request's data follows its open at once. The refusal comes from a relay on the path, which could have passed that data on and then forged it. So the client cannot know that nothing has arrived, and a 503 would invite a repetition.
 
+**Test.** `request_on_a_refused_spare_gets_a_response_with_the_cause`, which is expected to fail.
+
+Asking the exit to cancel the request would need another circuit, which relays at `max_circuits` refuse even for a move. Any 5xx status invites a repetition, since curl and others retry those.
+
+Cost: none, since nothing has changed.
+
 **Not fixed.** Withholding the data on a deactivated spare would cost most first requests a round trip. No variant was built. `docs/stream-endings.md` had omitted this case, and now lists it.

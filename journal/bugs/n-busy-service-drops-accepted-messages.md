@@ -31,7 +31,9 @@ They do not offer the extension, and reply with success at any join. So a busy s
 | Longest stall of 100 sessions after a gateway's kill | 3.6 s | 3.8 s |
 
 **Still open.** Such a visitor loses a request on a circuit that it already has, and while any stream of the service is detached. The service cannot hold back that reply, which involves no message.
-No test shows it, since today's client without the extension still follows the announcement of a stop.
+`stopping_service_gets_no_success_reply_on_an_older_visitors_open_circuit` shows it, and is expected to fail.
+No change to a service can remove that: the released client replies before it sends anything, so a request that crosses the circuit's teardown is lost whatever the service does.
+Serving such requests during a stop would use ports that the owner has withdrawn, and a full service would exceed its limits.
 
 **Cost.** At a busy service, such a visitor builds no standby, so a stream without one moves only after the service has seen the teardown.
 

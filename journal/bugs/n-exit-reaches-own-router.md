@@ -17,6 +17,8 @@ No packet tells it sooner (`exit_protects_the_new_address_of_its_router_before_a
 |---|---|
 | Ask an authority before each new destination | It adds a round trip to most opens, and shows the authorities when each exit opens streams |
 | Reject a public address that answers a SYN with a TTL of 1 | Every address does behind a NAT in user space, and the router does not behind a container's bridge |
+| Ask an authority only if the destination answers within a LAN's round trip | A client can repeat its request until one answer is slow, and a datagram has no handshake |
+| Connect to the relay's own port at each new destination, and look for its own key | It scans strangers, and a router without hairpin forwarding does not answer |
 | Ask the router, by NAT-PMP or UPnP | Many do not answer. It would be a new protocol |
 
 **Cost.** One lock for each open.

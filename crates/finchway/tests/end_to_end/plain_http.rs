@@ -505,6 +505,33 @@ fn next_request_does_not_pass_as_the_rest_of_a_body() {
 }
 
 #[test]
+#[should_panic(expected = "the request has no response")]
+fn request_on_a_refused_spare_gets_a_response_with_the_cause() {
+    // A late host can lose the spare, and then hides the bug.
+    (0..4).for_each(|_| assert_response_on_refused_spare());
+}
+
+fn assert_response_on_refused_spare() {
+    let testnet = Testnet::start(&["--relays=3", "--clients=2"]);
+    let server = start_echo_server();
+    let mut session = set_timeouts(
+        TcpStream::connect(testnet.manifest.clients[1].socks_address.unwrap()).unwrap(),
+    );
+    write!(session, "CONNECT {server} HTTP/1.1\r\n\r\n").unwrap();
+    read_http_head(&session).unwrap();
+    assert_echoes(&session, b"message");
+    // A spare needs a new admission from 4 s after its build. No status shows that.
+    std::thread::sleep(Duration::from_secs(8));
+    reload_config(testnet.get_node("middle0"), "max_circuits = 1", 0);
+    let mut application = testnet.connect_to_proxy();
+    write!(application, "GET http://{server}/ HTTP/1.1\r\n\r\n").unwrap();
+    assert!(
+        read_http_head(&application).is_ok(),
+        "the request has no response"
+    );
+}
+
+#[test]
 fn next_request_does_not_pass_as_trailers() {
     let testnet = Testnet::start_minimal();
     let request = "PUT http://SERVER/ HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n";

@@ -180,12 +180,9 @@ fn stopping_service_gets_no_success_reply_for_any_visitor() {
     });
 }
 
-#[test]
-fn stopping_service_gets_no_success_reply_for_a_visitor_without_the_busy_extension() {
-    let (testnet, (server, connections)) = (start_network(), start_accepting_server());
-    let host = &testnet.manifest.clients[1];
-    let (session, destination) = serve_publicly(host, "site", server);
-    let mut settings = create_client_settings(&testnet);
+/// Starts a client without the `Busy` extension, as of release 0.4.
+fn start_older_proxy(testnet: &Testnet) -> (Proxy, tokio::runtime::Runtime) {
+    let mut settings = create_client_settings(testnet);
     let extensions = settings.data_path.extensions.iter();
     settings.data_path.extensions = extensions.filter(|item| *item != Extension::Busy).collect();
     let data_directory = DataDirectory::open(testnet.directory.path().join("old")).unwrap();
@@ -196,6 +193,50 @@ fn stopping_service_gets_no_success_reply_for_a_visitor_without_the_busy_extensi
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         Proxy::start(visitor, vec![listener]).unwrap()
     });
+    (proxy, runtime)
+}
+
+#[test]
+#[should_panic(expected = "the proxy has accepted a request that the service refuses")]
+fn stopping_service_gets_no_success_reply_on_an_older_visitors_open_circuit() {
+    // A late host can lose the circuit, and then hides the bug.
+    (0..4).for_each(|_| assert_no_success_reply_on_open_circuit());
+}
+
+fn assert_no_success_reply_on_open_circuit() {
+    let (testnet, (server, connections)) = (start_network(), start_accepting_server());
+    let host = &testnet.manifest.clients[1];
+    let (session, destination) = serve_publicly(host, "site", server);
+    let (proxy, _runtime) = start_older_proxy(&testnet);
+    let try_connect = || {
+        let mut stream = set_timeouts(TcpStream::connect(proxy.get_addresses()[0]).unwrap());
+        write!(stream, "CONNECT {destination} HTTP/1.1\r\n\r\n").unwrap();
+        (read_http_head(&stream).ok()?.contains(" 200 ")).then_some(stream)
+    };
+    // Each 2 KiB prolong the stop, and this rate keeps the stream in the lane of new requests.
+    let mut chat = try_connect().unwrap();
+    chat.write_all(&PAYLOAD[..16 << 10]).unwrap();
+    let mut chat_server = connections.recv_timeout(TIMEOUT).unwrap();
+    chat_server.read_exact(&mut [0; 16 << 10]).unwrap();
+    thread::spawn(move || {
+        while chat.write_all(&[0; 512]).is_ok() && chat_server.read_exact(&mut [0; 512]).is_ok() {
+            thread::sleep(Duration::from_millis(50));
+        }
+    });
+    drop(session);
+    wait_until("the service stops", || list_services(host).is_empty());
+    assert!(
+        try_connect().is_none(),
+        "the proxy has accepted a request that the service refuses"
+    );
+}
+
+#[test]
+fn stopping_service_gets_no_success_reply_for_a_visitor_without_the_busy_extension() {
+    let (testnet, (server, connections)) = (start_network(), start_accepting_server());
+    let host = &testnet.manifest.clients[1];
+    let (session, destination) = serve_publicly(host, "site", server);
+    let (proxy, _runtime) = start_older_proxy(&testnet);
     let _upload_server = start_blocked_upload(&testnet, &destination, &connections);
     drop(session);
     wait_until("the service stops", || list_services(host).is_empty());
