@@ -159,6 +159,17 @@ Cost: in microseconds, in three alternating runs on three cores of an overloaded
 
 Receivers of an executed send see the supervisor's process ID, and a netlink message that names a descriptor fails.
 
+## A socket that is brought into an allowed directory
+
+We found this while reading for the `EXDEV` of Landlock. The supervisor allowed any socket whose path had an allowed directory as an ancestor. So a hard link, a rename, or a bind mount in the program's own namespace made a host's socket reachable, in 3 of 3 ways.
+
+The supervisor now looks the file up again from its own descriptor of the directory, where the program's mounts do not exist. The directory is also a mount point, so a link or rename into it gives `EXDEV`, as under Landlock.
+That `EXDEV` is therefore the price of the check under both mechanisms. Landlock compares rights without regard to the file's type, and its rules cannot change during a run. The supervisor could execute every `rename` and `link` itself, but a signal could then interrupt each of them.
+
+**Test.** `host_socket_cannot_be_brought_into_an_allowed_directory`, which fails without the fix.
+
+Cost: under the supervisor, a rename into or out of an allowed directory now fails too.
+
 ## A signal still interrupts `connect` (open)
 
 The kernel returns `ERESTARTSYS` if a signal precedes the supervisor's `SECCOMP_IOCTL_NOTIF_RECV`, and the supervisor learns neither the thread nor the call. Further options, none of them built:

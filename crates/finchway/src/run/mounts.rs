@@ -104,6 +104,28 @@ fn protect_host_sockets(allowed_sockets: &[KeptPath]) {
     }
 }
 
+/// Makes each directory among `files` a mount point, so that no socket can be moved or linked into it.
+pub fn isolate_directories(files: &[OwnedFd]) -> io::Result<()> {
+    for path in files
+        .iter()
+        .map(format_descriptor_path)
+        .filter(|path| path.is_dir())
+    {
+        mount_bind_recursive(&path, &path)?;
+    }
+    // The working directory would stay on the mount below.
+    match env::current_dir() {
+        Ok(path) if is_same_file(&path, Path::new(".")).unwrap_or(false) => {
+            env::set_current_dir(path)
+        }
+        _ => Ok(()),
+    }
+}
+
+fn format_descriptor_path(descriptor: &OwnedFd) -> PathBuf {
+    PathBuf::from(format!("/proc/self/fd/{}", descriptor.as_raw_fd()))
+}
+
 fn is_socket(path: &Path) -> bool {
     (path.metadata()).is_ok_and(|metadata| metadata.file_type().is_socket())
 }
@@ -195,7 +217,7 @@ impl KeptPath {
     }
 
     fn restore(&self) -> io::Result<()> {
-        let source = PathBuf::from(format!("/proc/self/fd/{}", self.descriptor.as_raw_fd()));
+        let source = format_descriptor_path(&self.descriptor);
         for path in [&self.path, &self.given_path] {
             if !is_same_file(path, &source).unwrap_or(false) {
                 let parents = self.parent_modes.iter();

@@ -20,6 +20,7 @@ use landlock::{
 };
 
 use self::supervisor::SupervisorHandle;
+use super::mounts::isolate_directories;
 
 pub enum SocketGuard {
     /// Since Linux 7.1. It costs nothing and has no race, but the kernel then forbids all mounts.
@@ -39,9 +40,13 @@ impl SocketGuard {
             Ok(ruleset) if !allows_mounts => add_rules(ruleset, allowed_files)
                 .map(Self::Landlock)
                 .context("cannot create the Landlock rules"),
-            _ => (SupervisorHandle::start(allowed_files).map(Self::Seccomp)).context(
+            _ => {
+                isolate_directories(&allowed_files)
+                    .context("cannot mount a directory of --allow-socket")?;
+                (SupervisorHandle::start(allowed_files).map(Self::Seccomp)).context(
                 "cannot list the Unix sockets to restrict; the kernel needs the module unix_diag",
-            ),
+            )
+            }
         }
     }
 

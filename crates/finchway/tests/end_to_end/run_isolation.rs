@@ -193,15 +193,29 @@ fn program_that_has_left_root_connects_with_its_own_rights() {
 #[test]
 #[should_panic(expected = "the rename has failed")]
 fn file_can_be_renamed_into_an_allowed_directory() {
-    assert!(
-        has_landlock_rule(),
-        "skipped: the rename has failed only under Landlock"
-    );
     let testnet = Testnet::start_minimal();
     fs::create_dir(testnet.directory.path().join("shared")).unwrap();
     let script = "touch file; perl -e 'rename(\"file\", \"shared/file\") or print $!'";
     let output = create_script_command(&testnet, &["--allow-socket=shared"], script).read_text();
     assert_eq!(output, "", "the rename has failed");
+}
+
+#[test]
+fn host_socket_cannot_be_brought_into_an_allowed_directory() {
+    let testnet = start_network_with_probe();
+    fs::create_dir(testnet.directory.path().join("shared")).unwrap();
+    for options in GUARD_OPTIONS {
+        let mut shell = Shell::start(&testnet, &[options, &["--allow-socket=shared"]].concat());
+        shell.execute("touch shared/mounted");
+        bind_host_socket(&testnet, "host");
+        let output = shell.execute(
+            "ln host shared/linked; ./probe connect shared/linked; \
+             unshare -rm sh -c 'mount --bind host shared/mounted; ./probe connect shared/mounted'; \
+             perl -e 'rename(\"host\", \"shared/renamed\")'; ./probe connect shared/renamed",
+        );
+        assert!(!output.contains("reached"), "{options:?}: {output}");
+        assert_contains(&output, "No such file or directory");
+    }
 }
 
 #[test]

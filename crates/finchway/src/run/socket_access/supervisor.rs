@@ -28,7 +28,7 @@ use nix::{
 };
 use parking_lot::Mutex;
 use rustix::{
-    fs::{AtFlags, CWD, Stat, StatxFlags, fstat, readlinkat, stat, statx},
+    fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, fstat, openat2, readlinkat, statx},
     process::{PidfdFlags, PidfdGetfdFlags, fchdir, getpid, pidfd_getfd, pidfd_open, setsid},
 };
 use socket2::{Domain, SockRef, Type};
@@ -108,8 +108,7 @@ fn run_supervisor(
         listener: CallListener(fetch_descriptor()?),
         network_namespace: fetch_descriptor()?,
         proc_directory: open_path(CWD, "/proc")?,
-        // `allowed_files` stay open, so that no other file gets their inodes.
-        allowed_statuses: (allowed_files.iter().map(fstat)).collect::<Result<_, _>>()?,
+        allowed_files,
         receiver_lock: Mutex::new(()),
         idle_thread_count: AtomicUsize::new(1),
         has_shared_descriptors: AtomicBool::new(false),
@@ -123,7 +122,7 @@ struct Supervisor {
     listener: CallListener,
     network_namespace: OwnedFd,
     proc_directory: OwnedFd,
-    allowed_statuses: Vec<Stat>,
+    allowed_files: Vec<OwnedFd>,
     /// Held by the one idle thread that waits for the next call.
     receiver_lock: Mutex<()>,
     idle_thread_count: AtomicUsize,
@@ -301,14 +300,24 @@ impl Supervisor {
     /// `link` leads to `file` from `/proc`.
     fn is_allowed(&self, file: &OwnedFd, link: &str) -> io::Result<bool> {
         let path = readlinkat(&self.proc_directory, link, Vec::new())?;
-        let directories = Path::new(OsStr::from_bytes(path.as_bytes()))
-            .ancestors()
-            .skip(1);
-        let mut statuses = [fstat(file)?].into_iter().chain(directories.flat_map(stat));
-        Ok(statuses.any(|status| {
-            (self.allowed_statuses.iter())
-                .any(|allowed| (allowed.st_dev, allowed.st_ino) == (status.st_dev, status.st_ino))
-        }))
+        let (path, status) = (Path::new(OsStr::from_bytes(path.as_bytes())), fstat(file)?);
+        let is_same_file = |other: &OwnedFd| {
+            fstat(other)
+                .is_ok_and(|other| (other.st_dev, other.st_ino) == (status.st_dev, status.st_ino))
+        };
+        // `path` may lead through the caller's own mounts, which a lookup from `directory` does not see.
+        let is_below = |directory: &OwnedFd| {
+            let suffixes = path
+                .ancestors()
+                .skip(1)
+                .flat_map(|parent| path.strip_prefix(parent));
+            let resolution = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
+            (suffixes.flat_map(|suffix| {
+                openat2(directory, suffix, OFlags::PATH, Mode::empty(), resolution)
+            }))
+            .any(|other| is_same_file(&other))
+        };
+        Ok((self.allowed_files.iter()).any(|allowed| is_same_file(allowed) || is_below(allowed)))
     }
 
     /// Also considers the caller's network namespace, which the program may have created.
