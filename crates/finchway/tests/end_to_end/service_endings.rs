@@ -287,6 +287,33 @@ fn slow_reply_and_interrupted_upload_outlast_a_stop() {
     assert_eq!((reply.len(), end), (REPLY_SIZE, Ok(())));
 }
 
+/// Each reply gets about 4 kB/s, so its visitor acknowledges nothing for over 5 s. Its FIN is still at the server.
+#[test]
+fn many_slow_replies_outlast_a_stop() {
+    const REPLY_SIZE: usize = 600_000;
+
+    let (testnet, (server, connections)) = (start_network(), start_accepting_server());
+    let host = &testnet.manifest.clients[1];
+    let (session, destination) = serve_publicly(host, "site", server);
+    let streams = [(); 25].map(|()| {
+        let stream = testnet.open_stream(&destination);
+        (stream, connections.recv_timeout(TIMEOUT).unwrap())
+    });
+    reload_config(host, "bandwidth_rate = '1 Mbit/s'", 0);
+    let readers = streams.map(|(download, mut server)| {
+        thread::spawn(move || server.write_all(&PAYLOAD[..REPLY_SIZE]));
+        thread::spawn(move || read_until_end(download))
+    });
+
+    drop(session);
+    thread::sleep(Duration::from_secs(8));
+    reload_config(host, "bandwidth_rate = '1 Gbit/s'", 0);
+    for reader in readers {
+        let (reply, end) = reader.join().unwrap();
+        assert_eq!((reply.len(), end), (REPLY_SIZE, Ok(())));
+    }
+}
+
 #[test]
 fn small_messages_of_a_stalled_visitor_outlast_a_stop() {
     let (testnet, (server, connections)) = (start_network(), start_accepting_server());

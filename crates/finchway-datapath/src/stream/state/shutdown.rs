@@ -25,7 +25,8 @@ const MAX_HIDDEN_REPLY_BYTES: u64 = 8 << 20;
 #[derive(Clone, Copy)]
 struct Offsets {
     received: u64,
-    acknowledged: u64,
+    /// Credit limits this. Acknowledgements of a slow transfer are 10 s apart.
+    sent: u64,
 }
 
 /// What the streams of one circuit, and of all, have received during their shutdown. A stream's own
@@ -110,8 +111,8 @@ impl StreamState {
                 && input.circuit_bytes != shutdown.deadline_input.circuit_bytes
                 && input.worker_bytes >= shutdown.deadline_input.worker_bytes + PROGRESS_BYTES)
             || (has_backlog
-                && offsets.acknowledged >= previous.acknowledged + PROGRESS_BYTES
-                && offsets.acknowledged < start.acknowledged + MAX_HIDDEN_REPLY_BYTES);
+                && offsets.sent >= previous.sent + PROGRESS_BYTES
+                && offsets.sent < start.sent + MAX_HIDDEN_REPLY_BYTES);
         if waits_for_circuit
             || awaits_receipt
             || holds_accepted_data
@@ -152,7 +153,7 @@ impl StreamState {
     fn get_shutdown_offsets(&self) -> Offsets {
         Offsets {
             received: self.receiver.get_received_offset(),
-            acknowledged: self.sender.get_acknowledged_offset(),
+            sent: self.sender.get_sent_offset(),
         }
     }
 
