@@ -32,6 +32,7 @@ use finchway_storage::{DataDirectory, StorageError};
 use finchway_transport::Stream;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
 
 pub use self::service::{
     RESERVE_GUARD_DELAY, Service, ServiceError, ServiceOptions, ServiceStatus,
@@ -82,6 +83,7 @@ pub struct HiddenNode {
     new_gateways: RecentRelays<24, 60>,
     client_keys: Mutex<HashMap<ServiceName, ClientKey>>,
     services: Mutex<Vec<Arc<ServiceState>>>,
+    hosting_timer: Mutex<Option<AbortOnDropHandle<Option<()>>>>,
 }
 
 impl HiddenNode {
@@ -105,6 +107,7 @@ impl HiddenNode {
             new_gateways: RecentRelays::default(),
             client_keys: Mutex::default(),
             services: Mutex::default(),
+            hosting_timer: Mutex::default(),
         }))
     }
 

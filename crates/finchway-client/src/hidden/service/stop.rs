@@ -9,6 +9,7 @@ use std::{
 };
 
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{GatewayKeeper, Publisher, ServiceState};
 use crate::{client::SHUTDOWN_TIMEOUT, hidden::HiddenNode};
@@ -19,6 +20,10 @@ const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A teardown overtakes queued cells, so the circuits outlast their last stream by as long as
 /// six relays may queue a message (promise P3).
 pub(super) const LINGER_DURATION: Duration = Duration::from_millis(300);
+
+/// A node keeps a host's caution for this long after its last service. An operator restarts a service
+/// just when an attack on its guards has taken it offline.
+const FORMER_HOST_DURATION: Duration = Duration::from_mins(5);
 
 const SUCCESSOR_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -49,7 +54,7 @@ impl HiddenNode {
     }
 
     pub(super) async fn finish_service(
-        &self,
+        self: &Arc<Self>,
         service: &Arc<ServiceState>,
         keeper: GatewayKeeper,
         publisher: Publisher,
@@ -74,9 +79,20 @@ impl HiddenNode {
             };
             tokio::join!(withdrawal, sleep(LINGER_DURATION * u32::from(had_streams)));
         }
-        let mut services = self.services.lock();
-        services.retain(|other| !Arc::ptr_eq(other, service));
-        self.set_hosting(!services.is_empty());
+        (self.services.lock()).retain(|other| !Arc::ptr_eq(other, service));
+        self.restart_hosting_timer();
         service.stopped.cancel();
+    }
+
+    fn restart_hosting_timer(self: &Arc<Self>) {
+        let node = Arc::downgrade(self);
+        let timer = self.tasks.spawn_task(async move {
+            sleep(FORMER_HOST_DURATION).await;
+            if let Some(node) = node.upgrade() {
+                let services = node.services.lock();
+                node.set_hosting(!services.is_empty());
+            }
+        });
+        *self.hosting_timer.lock() = Some(AbortOnDropHandle::new(timer));
     }
 }

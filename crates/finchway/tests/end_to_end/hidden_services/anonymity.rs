@@ -27,8 +27,7 @@ fn read_layer(testnet: &Testnet, name: ServiceName, layer_name: &str) -> HashSet
 }
 
 /// Whoever can take a host's guards down must not make it try the next ones.
-#[test]
-fn host_uses_no_reserve_guard_while_it_publishes_a_service() {
+fn check_host_without_guards(stop_duration: Duration, uses_reserve_afterwards: bool) {
     let testnet = Testnet::start(&["--relays=12"]);
     let guards = ["guard0", "guard1"].map(|name| testnet.get_node(name));
     let identities = guards.map(|guard| guard.identity);
@@ -48,16 +47,33 @@ fn host_uses_no_reserve_guard_while_it_publishes_a_service() {
     wait_until("a client without a service uses a reserve guard", || {
         uses_reserve(&control)
     });
-    let deadline = Instant::now() + kill_time.elapsed().max(Duration::from_secs(2));
-    while Instant::now() < deadline {
-        assert!(!uses_reserve(&host), "{:#?}", host.client.get_status());
-        std::thread::sleep(Duration::from_millis(20));
-    }
+    let assert_no_reserve_for = |duration| {
+        let deadline = Instant::now() + duration;
+        while Instant::now() < deadline {
+            assert!(!uses_reserve(&host), "{:#?}", host.client.get_status());
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    };
+    assert_no_reserve_for(kill_time.elapsed().max(Duration::from_secs(2)));
 
     drop(service);
-    wait_until("the former host uses a reserve guard", || {
-        uses_reserve(&host)
-    });
+    assert_no_reserve_for(stop_duration);
+    if uses_reserve_afterwards {
+        wait_until("the former host uses a reserve guard", || {
+            uses_reserve(&host)
+        });
+    }
+}
+
+#[test]
+fn host_uses_no_reserve_guard_while_it_publishes_a_service_or_may_restart_it() {
+    check_host_without_guards(Duration::from_secs(5), false);
+}
+
+#[test]
+#[ignore = "slow: run by .ci/run"]
+fn former_host_uses_a_reserve_guard_after_five_minutes() {
+    check_host_without_guards(Duration::from_secs(298), true);
 }
 
 /// A gateway that saw a service's stores could recognize a private service by them.
