@@ -106,6 +106,7 @@ pub struct Session {
     authorized_version: Option<DescriptorVersion>,
     /// The fetches since the service last confirmed a stream.
     fetch_count: u32,
+    store_order_seed: u64,
     next_fetch_time: Instant,
     /// Why the latest attempt has failed.
     obstacle: StreamError,
@@ -137,6 +138,7 @@ impl Session {
             asks_every_store: false,
             authorized_version: None,
             fetch_count: 0,
+            store_order_seed: rand::random(),
             next_fetch_time: Instant::now(),
             obstacle: StreamError::Unreachable {
                 role: HopRole::GatewayOrStore,
@@ -489,7 +491,7 @@ impl Session {
         }
         let (node, path, name) = (self.node.clone(), self.path.clone(), self.name);
         let (updates, client_key) = (self.updates.clone(), self.client_key.clone());
-        let attempt_index = self.fetch_count as usize;
+        let (order_seed, attempt_index) = (self.store_order_seed, self.fetch_count as usize);
         self.asks_every_store = (self.streams.values()).any(|stream| stream.instance.is_some());
         let authorized_version = self.authorized_version.filter(|_| self.asks_every_store);
         let task = self.node.tasks.spawn_task(async move {
@@ -498,6 +500,7 @@ impl Session {
                     &path,
                     name,
                     client_key.as_ref(),
+                    order_seed,
                     attempt_index,
                     authorized_version,
                 )

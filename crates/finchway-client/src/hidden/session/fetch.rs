@@ -7,7 +7,7 @@ use finchway_protocol::{
     frame::CircuitPurpose, handshake::OnionKey, hop::HopRole, identity::Identity,
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use rand::seq::SliceRandom;
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tokio::time::timeout;
 
 use crate::{
@@ -16,7 +16,6 @@ use crate::{
         HiddenNode,
         client_routes::{Avoidance, ClientPath, FailedHop, list_identities},
     },
-    random::create_rng,
 };
 
 /// A store that has not answered by then may be paused, so the client asks the next one as well.
@@ -136,7 +135,8 @@ impl HiddenNode {
     /// Asks one store at a time, so that each sees only its share of a name's lookups. It fails only
     /// after every store has answered or failed, since a single one may hold the descriptor.
     ///
-    /// `attempt_index` selects the first store, so that an outdated one does not answer every fetch.
+    /// `attempt_index` selects the first store in the order that `order_seed` fixes for the session, so
+    /// that an outdated one does not answer two fetches in a row.
     /// Only attempt 0 ends at a provisional descriptor. A session with streams at stake passes
     /// `authorized_version`: only later revisions count as rejections then, and do not end it early.
     pub(super) async fn fetch_descriptor(
@@ -144,6 +144,7 @@ impl HiddenNode {
         path: &ClientPath,
         name: ServiceName,
         client_key: Option<&OnionKey>,
+        order_seed: u64,
         attempt_index: usize,
         authorized_version: Option<DescriptorVersion>,
     ) -> Result<FetchedDescriptor, StreamError> {
@@ -151,7 +152,7 @@ impl HiddenNode {
         let view = self.get_view()?;
         let day = view.get_day();
         let key = &name.blind(day);
-        let stores = order_stores(view.select_stores(day, key)).into_iter();
+        let stores = order_stores(view.select_stores(day, key), order_seed).into_iter();
         let stores = stores.filter(|store| !self.is_excluded(store));
         let mut stores = Vec::from_iter(stores.filter_map(|store| view.get_relay(&store)));
         let store_count = stores.len();
@@ -208,8 +209,8 @@ impl HiddenNode {
 }
 
 /// Returns the best store of each pair in a random order, then the second ones, and so on.
-fn order_stores(mut pairs: Vec<Vec<Identity>>) -> Vec<Identity> {
-    pairs.shuffle(&mut create_rng());
+fn order_stores(mut pairs: Vec<Vec<Identity>>, seed: u64) -> Vec<Identity> {
+    pairs.shuffle(&mut StdRng::seed_from_u64(seed));
     let mut stores = Vec::new();
     for rank in 0..pairs.iter().map(Vec::len).max().unwrap_or(0) {
         for store in pairs.iter().filter_map(|pair| pair.get(rank)) {
@@ -334,14 +335,25 @@ mod tests {
         }
     }
 
+    #[test]
+    fn second_fetch_of_a_session_starts_at_another_store() {
+        let pairs = [[1, 4], [2, 5], [3, 6]].map(|pair| pair.map(|byte| Identity([byte; 32])));
+        for seed in 0..200 {
+            let [first, second] = [0, 1].map(|attempt_index| {
+                order_stores(pairs.map(Vec::from).into(), seed)[attempt_index]
+            });
+            assert_ne!(first, second);
+        }
+    }
+
     /// An authority can choose the stores of only those pairs whose seeds it has seen. It must not
     /// get every first request by that, nor a second one before each other pair has had its first.
     #[test]
     fn every_pair_can_come_first_and_precedes_the_second_store_of_any_other() {
         let pairs = [[1, 4], [2, 5], [3, 1]].map(|pair| pair.map(|byte| Identity([byte; 32])));
         let mut first_stores = HashSet::new();
-        for _ in 0..200 {
-            let stores = order_stores(pairs.map(Vec::from).into());
+        for seed in 0..200 {
+            let stores = order_stores(pairs.map(Vec::from).into(), seed);
             let mut bytes = Vec::from_iter(stores.iter().map(|store| store.0[0]));
             first_stores.insert(bytes[0]);
             bytes[..3].sort();
