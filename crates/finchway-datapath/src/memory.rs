@@ -184,6 +184,12 @@ impl MemoryBudget {
         self.set_limit(limit);
     }
 
+    /// Lets the buffers that an upgrade has inherited drain, as after [`Self::reload_limit`].
+    pub fn allow_inherited_buffers(&self) {
+        let totals = self.read_totals();
+        (self.previous_limit).fetch_max(totals.sum_elastic_bytes() + totals.minimum, Relaxed);
+    }
+
     pub fn set_total_limit(&self, total_limit: u64, max_tcp_bytes: u64) {
         (self.max_tcp_bytes).store(max_tcp_bytes.try_into().unwrap_or(usize::MAX), Relaxed);
         self.total_limit

@@ -72,6 +72,8 @@ impl Engine {
     /// Call on each engine after the last [`Self::restore_stream`], before any of them continues.
     pub fn publish_restored_memory(&mut self) {
         self.synchronize_memory();
+        self.context.shared.memory.allow_inherited_buffers();
+        self.synchronize_memory();
         // The next engine's streams are not in those totals yet.
         self.context.memory.suspend_growth();
     }

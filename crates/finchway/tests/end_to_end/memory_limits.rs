@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind, Read, Write},
     net::TcpStream,
     thread,
     time::Duration,
@@ -110,6 +110,31 @@ fn an_exit_stays_within_its_memory_if_all_its_idle_streams_wake_and_block() {
                 byte_count < MAX_BYTES,
                 "{byte_count} bytes exceed {MAX_BYTES}"
             );
+        }
+    });
+}
+
+#[test]
+fn an_upgrade_that_lowers_the_limit_resets_no_upload() {
+    const UPLOAD_SIZE: usize = 1_000_000;
+
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let exit = testnet.get_node("exit0");
+    let mut servers = [(); 40].map(|()| {
+        let mut stream = testnet.open_stream(server);
+        thread::spawn(move || stream.write_all(&PAYLOAD[..UPLOAD_SIZE]));
+        connections.recv_timeout(TIMEOUT).unwrap()
+    });
+    wait_until("the exit holds more than its next limit", || {
+        let byte_count = fetch_status(exit)["relay"]["data_path"]["queue_memory_bytes"].as_u64();
+        byte_count > Some(4 << 20)
+    });
+    edit_config(exit, "max_queue_memory = '1 MiB'");
+    let mut upgrade = create_command(FINCHWAY);
+    (upgrade.args(["upgrade", "--config"]).arg(&exit.config)).read_output();
+    thread::scope(|scope| {
+        for server in &mut servers {
+            scope.spawn(|| server.read_exact(&mut vec![0; UPLOAD_SIZE]).unwrap());
         }
     });
 }
