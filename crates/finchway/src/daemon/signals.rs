@@ -75,6 +75,8 @@ impl Signals {
             is_starting: Arc::new(AtomicBool::new(true)),
         };
         flag::register(libc::SIGHUP, signals.received.has_reload.clone())?;
+        // A write beyond `RLIMIT_FSIZE` then fails, as on a full disk, and does not end the process.
+        flag::register(libc::SIGXFSZ, Arc::default())?;
         for number in [libc::SIGINT, libc::SIGTERM] {
             flag::register(number, signals.received.must_exit.clone())?;
             // A start may block on the disk. Only inherited streams are worth a drain.

@@ -432,6 +432,16 @@ fn upgrade_is_refused_if_further_workers_would_take_the_descriptors_of_links() {
 }
 
 #[test]
+fn upgrade_is_refused_if_the_streams_exceed_the_file_size_limit() {
+    let testnet = Testnet::start_minimal();
+    let (exit, server) = (testnet.get_node("exit0"), start_echo_server());
+    let stream = testnet.open_stream(server);
+    run_script(&format!("prlimit --pid {} --fsize=16", exit.pid));
+    assert_contains(&create_upgrade_command(exit).read_error(1), "too large");
+    assert_echoes(&stream, b"still open");
+}
+
+#[test]
 fn request_that_times_out_is_not_repeated() {
     let directory = tempfile::tempdir().unwrap();
     let config_path = directory.path().join("relay.toml");
