@@ -5,6 +5,7 @@
 
 mod access;
 mod kinds;
+mod lossy_values;
 mod paths;
 mod relay_names;
 mod sections;
@@ -183,7 +184,9 @@ impl<K: KindConfig> Config<K> {
         ];
         sections
             .into_iter()
-            .flat_map(|section| section.expect("the values came from TOML"))
+            .flat_map(|section| {
+                section.expect("`lossy_values` covers the values that TOML cannot hold")
+            })
             .collect()
     }
 

@@ -56,6 +56,7 @@ pub struct RelayConfig {
     monthly_quota: Option<Size>,
     #[serde(default)]
     quota_start_day: QuotaStartDay,
+    #[serde(serialize_with = "super::lossy_values::serialize_limit")]
     max_circuits: Option<usize>,
     #[serde(default = "get_default_shutdown_timeout")]
     shutdown_timeout: TimeSpan,
@@ -137,6 +138,7 @@ pub struct ClientConfig {
     endpoints: Vec<EndpointEntry>,
     #[serde(default)]
     services: Vec<ServiceEntry>,
+    #[serde(serialize_with = "super::lossy_values::serialize_optional_path")]
     control_socket: Option<PathBuf>,
     #[serde(default)]
     onion_alias: bool,
@@ -356,6 +358,7 @@ pub struct EndpointConfig {
     forward: Address,
     authorized_clients: AuthorizedClients,
     resume_timeout: Option<TimeSpan>,
+    #[serde(serialize_with = "super::lossy_values::serialize_limit")]
     max_circuits: Option<usize>,
     #[serde(default = "get_default_shutdown_timeout")]
     shutdown_timeout: TimeSpan,

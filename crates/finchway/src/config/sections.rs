@@ -22,10 +22,12 @@ const MAX_WORKER_THREADS: usize = 64;
 
 #[derive(Deserialize, Serialize)]
 pub struct CommonConfig {
+    #[serde(serialize_with = "super::lossy_values::serialize_path")]
     pub data_directory: PathBuf,
     pub metrics_listen: Option<Address>,
     #[serde(default)]
     pub testing_network: bool,
+    #[serde(serialize_with = "super::lossy_values::serialize_optional_path")]
     pub(super) network_file: Option<PathBuf>,
     #[serde(default, deserialize_with = "deserialize_authorities")]
     pub(super) authorities: Vec<AuthorityAddress>,
@@ -110,6 +112,7 @@ pub struct DataPathConfig {
     max_queue_memory: Size,
     pub worker_threads: Option<usize>,
     scheduler: SchedulerKind,
+    #[serde(serialize_with = "super::lossy_values::serialize_optional_path")]
     history_file: Option<PathBuf>,
 }
 

@@ -1,6 +1,6 @@
 //! `finchway check-config` accepts files as people write them, or names file, line, key and cause.
 
-use std::{fs, process::Command};
+use std::{ffi::OsStr, fs, os::unix::ffi::OsStrExt, process::Command};
 
 use tempfile::TempDir;
 
@@ -28,6 +28,29 @@ fn create_check_command(directory: &TempDir, kind: &str, text: &str) -> Command 
         .current_dir(directory)
         .args(["check-config", kind, "node.toml"]);
     command
+}
+
+/// A reload and an upgrade convert the settings to TOML in the same way.
+#[test]
+fn values_that_toml_cannot_hold_have_effective_settings() {
+    let parent = TempDir::new().unwrap();
+    let directory = parent.path().join(OsStr::from_bytes(b"jos\xe9"));
+    fs::create_dir(&directory).unwrap();
+    let relay_lines = format!(
+        "testing_network = true\nhistory_file = 'history'\nmax_circuits = {}",
+        u64::MAX
+    );
+    let client_lines = "data_directory = 'data'\ncontrol_socket = 'control'\n";
+    for (kind, text) in [
+        ("relay", format_relay_config(&relay_lines)),
+        ("client", format!("{client_lines}{}", format_authorities())),
+    ] {
+        let path = directory.join("node.toml");
+        fs::write(&path, text).unwrap();
+        let mut command = create_command(FINCHWAY);
+        let output = command.args(["check-config", kind]).arg(path).read_text();
+        assert_contains(&output, "jos\u{fffd}/data");
+    }
 }
 
 #[test]
