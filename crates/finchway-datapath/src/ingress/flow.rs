@@ -101,6 +101,10 @@ pub(super) struct ServerFlow {
     pub memory_limit_bytes: usize,
     /// The window that brings the backlog up to its target.
     pub deficit_bytes: usize,
+    /// The socket's total of segments out of order when that was last read.
+    pub out_of_order_count: u32,
+    /// The server may wait for its retransmission timeout until this time.
+    pub lossy_until: Instant,
     pub refills: RefillTimer,
     pub flights: FlightTimer,
     window: WindowSize,
@@ -143,6 +147,8 @@ impl ServerFlow {
             is_window_limited: false,
             memory_limit_bytes: FIRST_WINDOW_BYTES,
             deficit_bytes: 0,
+            lossy_until: now,
+            out_of_order_count: sample.out_of_order_segments,
             window: WindowSize::new(FIRST_WINDOW_BYTES, refills.get_min_rtt(), now),
             refills,
             flights: FlightTimer::default(),

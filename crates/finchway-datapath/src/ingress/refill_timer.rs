@@ -6,7 +6,7 @@ use std::{
 };
 
 /// A server that uses a window this soon after one round trip had data waiting.
-const MAX_REFILL_DELAY: Duration = Duration::from_millis(30);
+pub(super) const MAX_REFILL_DELAY: Duration = Duration::from_millis(30);
 
 /// A route has become longer if this many consecutive samples, over this time, exceed `min_rtt` by this much.
 /// The downlink's own queue drains sooner.

@@ -70,6 +70,7 @@ struct End {
     has_changed_window: bool,
     is_lent: bool,
     queue_delay: Duration,
+    out_of_order_count: u32,
 }
 
 #[derive(Debug)]
@@ -95,6 +96,11 @@ impl Wire {
         };
         let sockets = [0, 1].map(create_socket);
         (wire, sockets)
+    }
+
+    /// Makes `side` report another segment out of order, as after a loss.
+    pub fn record_lost_segment(&self, side: usize) {
+        self.0.lock()[side].out_of_order_count += 1;
     }
 
     /// Adds `delay` to the smoothed RTT that both ends report.
@@ -370,6 +376,7 @@ impl SocketIo for MemorySocket {
                 acked_bytes: end.acknowledged_bytes,
                 smoothed_rtt: self.settings.round_trip + end.queue_delay,
                 min_rtt: self.settings.round_trip,
+                out_of_order_segments: end.out_of_order_count,
                 ..TcpSample::default()
             })
         })

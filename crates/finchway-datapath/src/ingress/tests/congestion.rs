@@ -7,7 +7,8 @@ const SLOW_RATE: f64 = RATE / 20.0;
 
 /// Returns an exit without the privilege, with eight transfers behind a queue of 100 ms. The servers of
 /// `silent_count` of them have fallen silent. Until 5 s before the queue, the line has carried `peak_rate`.
-fn create_congested_exit(peak_rate: f64, silent_count: usize) -> Exit {
+/// The last `lossy_count` of them lose a segment every second.
+fn create_congested_exit(peak_rate: f64, silent_count: usize, lossy_count: usize) -> Exit {
     let mut exit = Exit::new();
     exit.set_rate(peak_rate, peak_rate);
     exit.run_for(120_000);
@@ -18,8 +19,16 @@ fn create_congested_exit(peak_rate: f64, silent_count: usize) -> Exit {
     for &key in &keys[..silent_count] {
         exit.streams[key].answer_bytes = exit.streams[key].sent_bytes;
     }
-    exit.run_for(5000);
+    run_with_loss(&mut exit, lossy_count, 5);
     exit
+}
+
+fn run_with_loss(exit: &mut Exit, lossy_count: usize, seconds: usize) {
+    for _ in 0..seconds {
+        (exit.streams.iter().skip(8 - lossy_count))
+            .for_each(|(_, stream)| stream.wire.record_lost_segment(0));
+        exit.run_for(1000);
+    }
 }
 
 /// Returns the numbers of windows below a first flight, and of locked buffers.
@@ -33,7 +42,7 @@ fn count_restrictions(exit: &Exit) -> (usize, usize) {
 
 #[test]
 fn without_the_privilege_windows_stay_narrow_and_locked_until_congestion_has_ended() {
-    let mut exit = create_congested_exit(SLOW_RATE, 8);
+    let mut exit = create_congested_exit(SLOW_RATE, 8, 1);
     let (narrow_count, locked_count) = count_restrictions(&exit);
     assert!(
         narrow_count > 0 && locked_count == 8,
@@ -47,21 +56,49 @@ fn without_the_privilege_windows_stay_narrow_and_locked_until_congestion_has_end
 #[test]
 fn restorations_that_take_a_small_part_of_the_downlink_are_not_deferred_by_congestion() {
     assert_eq!(
-        count_restrictions(&create_congested_exit(SLOW_RATE, 2)),
+        count_restrictions(&create_congested_exit(SLOW_RATE, 2, 1)),
         (6, 8)
     );
 }
 
 #[test]
 fn another_programs_queue_neither_locks_buffers_nor_defers_restorations() {
-    assert_eq!(count_restrictions(&create_congested_exit(RATE, 8)), (0, 0));
+    assert_eq!(
+        count_restrictions(&create_congested_exit(RATE, 8, 1)),
+        (0, 0)
+    );
 }
 
 #[test]
-#[should_panic(expected = "windows are narrow")]
 fn servers_that_finish_together_on_a_congested_line_get_their_windows_back() {
-    let (narrow_count, _) = count_restrictions(&create_congested_exit(SLOW_RATE, 8));
+    let (narrow_count, _) = count_restrictions(&create_congested_exit(SLOW_RATE, 8, 0));
     assert_eq!(narrow_count, 0, "windows are narrow");
+}
+
+#[test]
+fn a_server_that_has_lost_a_segment_keeps_its_narrow_window_during_congestion() {
+    assert_eq!(
+        count_restrictions(&create_congested_exit(SLOW_RATE, 2, 8)).0,
+        8
+    );
+}
+
+/// The budget keeps its rate, as when a link's segments are lost, and so confirm no delay.
+#[test]
+fn bytes_that_wait_in_the_queue_of_a_slowed_line_are_no_silence() {
+    for has_privilege in [false, true] {
+        let mut exit = Exit::with_privilege(has_privilege);
+        exit.set_rate(RATE / 4.0, RATE / 4.0);
+        (0..200).for_each(|_| _ = exit.send_request(10, ENDLESS));
+        exit.run_for(40_000);
+        exit.line_rate = RATE / 20.0;
+        let max_queue = exit.run_for(1500);
+        let narrow_count = count_restrictions(&exit).0;
+        assert_eq!(
+            narrow_count, 200,
+            "{max_queue} ms, has_privilege {has_privilege}"
+        );
+    }
 }
 
 #[test]
@@ -74,8 +111,8 @@ fn input_without_a_lease_that_fills_the_line_locks_buffers() {
 
 #[test]
 fn lasting_congestion_defers_a_restoration_only_for_a_bounded_time() {
-    let mut exit = create_congested_exit(SLOW_RATE, 8);
-    exit.run_for(27_000);
+    let mut exit = create_congested_exit(SLOW_RATE, 8, 1);
+    run_with_loss(&mut exit, 1, 27);
     assert_eq!(count_restrictions(&exit).0, 0);
 }
 
