@@ -40,6 +40,7 @@ pub struct FlowSlot {
 }
 
 struct Flow {
+    opened_at: Instant,
     used_at: Mutex<Instant>,
     /// An eviction releases these at once, so that the request which has caused it is admitted.
     leases: Mutex<Option<[Lease; 2]>>,
@@ -49,16 +50,26 @@ struct Flow {
 impl FlowTable {
     /// If the table has `capacity` flows, evicts one of a circuit that has more than its share, or an idle
     /// one of a circuit that has no fewer than `circuit`. A circuit's first flow is always admitted.
+    ///
+    /// One client can have any number of circuits. So a flow in use that is older than most others stays,
+    /// unless its circuit has over [`MAX_PROTECTED_FLOWS`].
     pub fn acquire_slot(&self, circuit: Holder, capacity: usize, now: Instant) -> Option<FlowSlot> {
         let by_circuit = &mut *self.by_circuit.lock();
         let own_count = by_circuit.get(&circuit).map_or(0, Vec::len);
-        let is_evictable = |count, is_idle| {
-            own_count == 0 || count > own_count + 1 || (is_idle && count >= own_count)
-        };
-        if count_flows(by_circuit) >= capacity && !evict_flow(by_circuit, is_evictable, now) {
-            return None;
+        if count_flows(by_circuit) >= capacity {
+            let median_time = find_median_open_time(by_circuit);
+            let is_evictable = |flow: &Flow, count, is_idle: bool| {
+                let is_protected =
+                    !is_idle && count <= MAX_PROTECTED_FLOWS && Some(flow.opened_at) < median_time;
+                !is_protected
+                    && (own_count == 0 || count > own_count + 1 || (is_idle && count >= own_count))
+            };
+            if !evict_flow(by_circuit, is_evictable, now) {
+                return None;
+            }
         }
         let flow = Arc::new(Flow {
+            opened_at: now,
             used_at: Mutex::new(now),
             leases: Mutex::default(),
             eviction: Notify::new(),
@@ -77,7 +88,7 @@ impl FlowTable {
         let by_circuit = &mut *self.by_circuit.lock();
         let is_majority = count_flows(by_circuit) > MAX_PROTECTED_FLOWS.max(stream_count / 2);
         // Flows that are in use would otherwise replace each other with each datagram.
-        let is_evictable = |count, is_idle| {
+        let is_evictable = |_: &Flow, count, is_idle| {
             is_idle || (!is_for_flow && (is_majority || count > MAX_PROTECTED_FLOWS))
         };
         evict_flow(by_circuit, is_evictable, now)
@@ -108,18 +119,26 @@ fn count_flows(by_circuit: &FlowLists) -> usize {
     by_circuit.values().map(Vec::len).sum()
 }
 
-/// Evicts the least recently used flow of the circuits that have the most. `is_evictable` takes the
-/// count of a flow's circuit, and whether the flow is idle.
+fn find_median_open_time(by_circuit: &FlowLists) -> Option<Instant> {
+    let mut times = Vec::from_iter(by_circuit.values().flatten().map(|flow| flow.opened_at));
+    let index = times.len().checked_sub(1)? / 2;
+    Some(*times.select_nth_unstable(index).1)
+}
+
+/// Evicts the least recently used flow of the circuits that have the most. `is_evictable` takes a
+/// flow, the count of its circuit, and whether it is idle.
 fn evict_flow(
     by_circuit: &mut FlowLists,
-    is_evictable: impl Fn(usize, bool) -> bool,
+    is_evictable: impl Fn(&Flow, usize, bool) -> bool,
     now: Instant,
 ) -> bool {
     let candidates = by_circuit.iter().flat_map(|(circuit, flows)| {
         (flows.iter()).map(|flow| (flows.len(), *flow.used_at.lock(), *circuit, flow))
     });
     let Some((circuit, flow)) = candidates
-        .filter(|&(count, used_at, ..)| is_evictable(count, now - used_at >= IDLE_DURATION))
+        .filter(|&(count, used_at, _, flow)| {
+            is_evictable(flow, count, now - used_at >= IDLE_DURATION)
+        })
         .min_by_key(|&(count, used_at, ..)| (Reverse(count), used_at))
         .map(|(.., circuit, flow)| (circuit, flow.clone()))
     else {
@@ -178,9 +197,7 @@ mod tests {
         assert_eq!(slots.each_ref().map(is_evicted), [false, true, false]);
     }
 
-    /// Known issue: remove `should_panic` and its row once this test no longer panics.
     #[test]
-    #[should_panic(expected = "new circuits have evicted a call")]
     fn flows_of_new_circuits_do_not_evict_a_flow_in_use() {
         let (table, now) = (FlowTable::default(), Instant::now());
         let acquire_slot = |millis| {
@@ -193,6 +210,25 @@ mod tests {
         let call = acquire_slot(0).unwrap();
         let _slots = Vec::from_iter((1..=12).map(acquire_slot));
         assert!(!is_evicted(&call), "new circuits have evicted a call");
+    }
+
+    #[test]
+    fn new_circuits_evict_none_of_a_calls_flows_until_they_are_idle() {
+        let (table, now, circuit) = (
+            FlowTable::default(),
+            Instant::now(),
+            Holder::create_unique(),
+        );
+        let call = [(); 3].map(|()| table.acquire_slot(circuit, 12, now).unwrap());
+        let mut slots = Vec::new();
+        for (delay, expected_evicted) in [(IDLE_DURATION / 2, false), (IDLE_DURATION, true)] {
+            slots.extend((0..100).map(|_| {
+                table
+                    .acquire_slot(Holder::create_unique(), 12, now + delay)
+                    .unwrap()
+            }));
+            assert_eq!(call.each_ref().map(is_evicted), [expected_evicted; 3]);
+        }
     }
 
     #[test]
