@@ -1,6 +1,6 @@
 //! Copies a far end's streams for the process that replaces this one, and restores them there.
 //!
-//! Saving changes nothing, so the engines can continue if that process does not start.
+//! Saving takes nothing away, so the engines can continue if that process does not start.
 
 use std::{sync::Arc, time::Instant};
 
@@ -8,6 +8,7 @@ use finchway_protocol::reason::ResetReason;
 
 use super::Engine;
 use crate::{
+    circuit::channel::Role,
     history::StreamChange,
     memory::Permit,
     stream::{
@@ -35,11 +36,18 @@ impl Engine {
     }
 
     /// A stream that is still connecting has delivered nothing. Its token is left unused, so that its
-    /// client's repeated open connects.
+    /// client's repeated open connects. All circuits end with this process, and may lose acknowledgements.
     pub fn save_registry(engines: &[&Self], now: Instant) -> SavedRegistry {
+        let shared = &engines[0].context.shared;
+        let (mut registry, resume_timeout) = (shared.streams.lock(), shared.get_resume_timeout());
+        for (_, channel) in engines.iter().flat_map(|engine| engine.forwarder.iter()) {
+            if let Role::End(multiplexer) = &channel.role {
+                registry.record_lost_circuit(&multiplexer.recent_completions, resume_timeout, now);
+            }
+        }
         let connecting = Self::iter_streams(engines).filter(|stream| stream.connection.is_none());
         let unused_tokens = connecting.map(|stream| stream.locator).collect();
-        (engines[0].context.shared.streams.lock()).save_state(&unused_tokens, now)
+        registry.save_state(&unused_tokens, now)
     }
 
     fn iter_streams<'a>(engines: &[&'a Self]) -> impl Iterator<Item = &'a StreamState> {

@@ -10,6 +10,7 @@ use finchway_protocol::{
 use super::{
     application::{Application, Outcome},
     case::Case,
+    memory_socket::Wire,
     network::{CLIENT, ENDPOINT, EXIT},
     stream_tests::{MIDDLE, SECOND, get_application, get_server, open_idle_stream, run_in_steps},
     tests::run_for,
@@ -428,9 +429,8 @@ fn complete_exchange_succeeds_although_the_exit_dies_before_it_is_read() {
     assert_eq!(case.client.streams[0].last_event, Some(expected));
 }
 
-/// Unanswered probes would reset the stream of an application whose host is suspended.
-#[test]
-fn client_stops_probing_its_application_once_a_blocked_upload_has_drained() {
+/// Returns the application's wire and the client's side of it, once the client probes that.
+fn block_upload() -> (Case, Wire, usize) {
     let mut case = open_stream(EXIT, 100_000);
     let (index, side) = get_application(&mut case).locate_peer();
     let wire = case.network.wires[index].clone();
@@ -438,9 +438,27 @@ fn client_stops_probing_its_application_once_a_blocked_upload_has_drained() {
     get_server(&mut case).is_reading = false;
     get_application(&mut case).write_limit = 100_000;
     case.run_until(|_| wire.has_keepalive(side));
+    (case, wire, side)
+}
+
+/// Unanswered probes would reset the stream of an application whose host is suspended.
+#[test]
+fn client_stops_probing_its_application_once_a_blocked_upload_has_drained() {
+    let (mut case, wire, side) = block_upload();
     get_server(&mut case).is_reading = true;
     run_for(&mut case, MINUTE);
     assert!(!wire.has_keepalive(side));
+}
+
+#[test]
+fn client_probes_the_application_of_a_blocked_upload_only_while_its_host_answers() {
+    let (mut case, wire, side) = block_upload();
+    wire.send_keepalive_probes();
+    run_for(&mut case, 10 * SECOND);
+    assert!(!wire.has_keepalive(side));
+    wire.answer_keepalive_probes();
+    run_for(&mut case, 10 * SECOND);
+    assert!(wire.has_keepalive(side));
 }
 
 #[test]
@@ -666,6 +684,15 @@ fn far_end_releases_a_stream_whose_final_acknowledgement_was_lost() {
 
 #[test]
 fn client_learns_of_a_complete_upload_after_an_outage_that_took_its_final_acknowledgement() {
+    check_lost_final_acknowledgement(false);
+}
+
+#[test]
+fn client_learns_of_a_complete_upload_whose_final_acknowledgement_an_upgrade_took() {
+    check_lost_final_acknowledgement(true);
+}
+
+fn check_lost_final_acknowledgement(is_upgraded: bool) {
     for far_end in [EXIT, ENDPOINT] {
         let mut case = open_stream(far_end, 100);
         get_server(&mut case).write_limit = usize::MAX;
@@ -678,6 +705,9 @@ fn client_learns_of_a_complete_upload_after_an_outage_that_took_its_final_acknow
             case.network.nodes[far_end].shared.get_load().stream_count,
             0
         );
+        if is_upgraded {
+            case.network.upgrade_idle_node(far_end);
+        }
         (0..9).for_each(|_| run_for(&mut case, MINUTE));
         end_outage_after(&mut case, MINUTE);
         run_for(&mut case, 10 * SECOND);

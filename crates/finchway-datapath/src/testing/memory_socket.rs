@@ -207,6 +207,11 @@ impl Wire {
         }
     }
 
+    #[cfg(test)]
+    pub fn answer_keepalive_probes(&self) {
+        (self.0.lock().iter_mut()).for_each(|end| end.has_unanswered_probe = false);
+    }
+
     pub fn reset_both_ends(&self) {
         for end in self.0.lock().iter_mut() {
             end.handle_reset();

@@ -182,6 +182,17 @@ impl Network {
         self.extensions.retain(|&(owner, _), _| owner != node);
     }
 
+    /// Like [`Self::restart_node`], but hands the registry over. The node must have no stream.
+    #[cfg(test)]
+    pub fn upgrade_idle_node(&mut self, node: usize) {
+        let engines = Vec::from_iter(self.nodes[node].workers.iter().map(|worker| &worker.engine));
+        let (saved, saved_at) = (crate::Engine::save_registry(&engines, self.now), self.now);
+        self.restart_node(node);
+        self.nodes[node].workers[0]
+            .engine
+            .restore_registry(saved, saved_at);
+    }
+
     /// Lets a paused node continue as after a suspend, with its monotonic clock `duration` behind.
     #[cfg(test)]
     pub fn end_suspend(&mut self, node: usize, duration: Duration) {

@@ -147,16 +147,19 @@ impl Connection {
     /// Like [`Self::wait_for_failure`], and also finds a peer that has closed its socket.
     ///
     /// A peer's host may be suspended, so it is probed only while an end of file or unread bytes
-    /// wait, which is all that a close shows.
+    /// wait, which is all that a close shows. With unread bytes, an unanswered probe is the last until
+    /// the host sends again, because further ones would time out.
     pub async fn wait_for_departure(&self) {
         let update_keepalive = async {
             loop {
                 sleep(STATE_POLL_INTERVAL).await;
                 let socket = SockRef::from(&self.socket);
                 // If this fails, so has the socket.
-                let _ = match self.socket.readable().now_or_never() {
-                    Some(_) => socket.set_tcp_keepalive(&KEEPALIVE),
-                    None => socket.set_keepalive(false),
+                let _ = match self.socket.ready(Interest::READABLE).now_or_never() {
+                    Some(Ok(ready)) if ready.is_read_closed() || !self.has_unanswered_probe() => {
+                        socket.set_tcp_keepalive(&KEEPALIVE)
+                    }
+                    _ => socket.set_keepalive(false),
                 };
             }
         };

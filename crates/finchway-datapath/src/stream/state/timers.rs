@@ -139,7 +139,11 @@ impl StreamState {
                 connection.set_keepalive(!connection.is_read_closed())
             }
             (Side::Client(_), Some(connection)) => {
-                connection.set_keepalive(self.sender.is_ended() || is_blocked)
+                // Further probes would time out. The host's next segment counts as an answer.
+                let is_probed = is_blocked
+                    && !(connection.io.get_socket())
+                        .is_some_and(|socket| socket.has_unanswered_probe());
+                connection.set_keepalive(self.sender.is_ended() || is_probed)
             }
             _ => {}
         }
