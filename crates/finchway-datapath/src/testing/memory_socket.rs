@@ -99,6 +99,7 @@ impl Wire {
     }
 
     /// Makes `side` report another segment out of order, as after a loss.
+    #[cfg(test)]
     pub fn record_lost_segment(&self, side: usize) {
         self.0.lock()[side].out_of_order_count += 1;
     }
