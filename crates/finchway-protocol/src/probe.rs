@@ -266,7 +266,7 @@ impl Prober {
     /// Takes the news that a link of the circuit has missed its heartbeat. That explains a long gap in
     /// the input of a transfer, so the stall needs no probe's timeout. The sender of bulk has none.
     pub fn handle_silent_link(&mut self, now: Instant) {
-        if (self.is_receiving_bulk() || self.is_sending_bulk)
+        if (self.is_receiving_bulk() || self.has_unconfirmed_bulk())
             && !self.is_stalled
             && now - self.last_input_at >= DEGRADED_TOLERATED_GAP
         {

@@ -33,8 +33,9 @@ const CONGESTION_DURATION: Duration = Duration::from_secs(4);
 /// join, and at least this long.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 const INITIAL_STALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// A primary, a standby, and two rounds of racing replacements for both.
-const MAX_CIRCUIT_COUNT: usize = 6;
+/// A primary, a standby, and three rounds of racing replacements for both. Among a dozen relays, about
+/// half of all routes have any given one.
+const MAX_CIRCUIT_COUNT: usize = 8;
 /// A standby that was built during an outage may share the primary's guard or group. Builds try to
 /// replace it at these intervals, of which the first outlasts the session's memory of that outage.
 const MIN_IMPROVEMENT_DELAY: Duration = FAILURE_MEMORY.saturating_mul(2);
