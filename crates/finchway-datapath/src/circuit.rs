@@ -12,3 +12,4 @@ pub(crate) mod multiplexer;
 pub(crate) mod path_speed;
 pub(crate) mod send_queue;
 mod stall_limit;
+pub(crate) mod standby_table;

@@ -1,7 +1,6 @@
 //! What the engines of one node share with each other and with the control plane.
 
 use std::{
-    collections::HashMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -9,15 +8,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_protocol::{
-    message::StreamToken, onion::CircuitToken, stream::DEFAULT_RESUME_TIMEOUT,
-};
+use finchway_protocol::{message::StreamToken, stream::DEFAULT_RESUME_TIMEOUT};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    egress::Uplink, ingress::Downlink, memory::MemoryBudget, settings::EngineSettings,
-    statistics::Statistics, stream::registry::StreamRegistry, table::Address,
+    circuit::standby_table::StandbyTable, egress::Uplink, ingress::Downlink, memory::MemoryBudget,
+    settings::EngineSettings, statistics::Statistics, stream::registry::StreamRegistry,
 };
 
 pub struct Shared {
@@ -25,8 +22,8 @@ pub struct Shared {
     pub(crate) downlink: Arc<Downlink>,
     pub(crate) memory: MemoryBudget,
     pub(crate) streams: Mutex<StreamRegistry>,
-    /// At a far end: the standby of each circuit whose move request is unused.
-    pub(crate) standbys: Mutex<HashMap<CircuitToken, Address>>,
+    /// At a far end: the standbys of each circuit whose move request is unused.
+    pub(crate) standbys: Mutex<StandbyTable>,
     resume_timeout: Mutex<Duration>,
     is_quota_exhausted: AtomicBool,
     /// A copy for each worker, which it refreshes on its timer.

@@ -287,6 +287,7 @@ impl Executor {
             pool.handle_timeout(now);
             let uplink = self.services.data_path.get_uplink();
             pool.set_slow_uplink_rate(uplink.get_slow_rate(Instant::now()));
+            uplink.set_congestion(pool.is_uplink_congested());
             self.request_window
                 .set_build_count(pool.compute_build_count());
             while let Some(effect) = pool.poll_effect() {

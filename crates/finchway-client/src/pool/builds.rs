@@ -239,10 +239,9 @@ pub fn extend_race(state: &mut State, id: GroupId) {
         return;
     };
     let priority = group.priority;
-    let may_start = group.circuits.has_silent_pair()
-        && group.get_build_time(priority) <= now
-        && state.retry_budget.get_repair_time(Repair::Stream, now) <= now;
+    let may_start = group.circuits.has_silent_pair() && group.get_build_time(priority) <= now;
     if group.builds.has_timely_build()
+        && state.retry_budget.get_repair_time(Repair::Stream, now) <= now
         && (group.circuits.is_racing()
             || (may_start && state.groups[id].circuits.start_third_circuit(now)))
     {

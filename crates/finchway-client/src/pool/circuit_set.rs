@@ -65,7 +65,7 @@ pub struct Circuit {
     /// That hop is the client's last working guard.
     is_last_guard_silent: bool,
     /// A transfer has left the circuit while it worked, so a return would wait behind its old cells.
-    has_stale_cells: bool,
+    pub has_stale_cells: bool,
 }
 
 /// A circuit's defects, the worst first. A lesser rank is a better circuit.
@@ -401,6 +401,10 @@ impl CircuitSet {
         }
     }
 
+    pub fn has_unconfirmed_move(&self) -> bool {
+        self.move_deadline.is_some()
+    }
+
     /// Records that the far end has confirmed the latest move. Returns whether the standby is to be replaced.
     pub fn confirm_move(&mut self) -> bool {
         self.move_deadline.take().is_some()
@@ -428,7 +432,8 @@ impl CircuitSet {
             && standby.silent_hop.is_none()
             && standby.stalled_at.is_none()
         {
-            // The standby's relays have their heartbeats, so a transfer need not wait for its answer.
+            self.move_time = self.move_time.min(now);
+            // The standby's relays have their heartbeats, so neither its answer nor a backoff is awaited.
             self.stall_overdue_primary(now);
         }
         let is_third_circuit = new_circuit.is_some()

@@ -114,7 +114,14 @@ pub fn handle_event(state: &mut State, id: CircuitId, event: CircuitEvent) {
         CircuitEvent::Built { is_resume_only } => {
             handle_built(state, group_id, id, route, is_resume_only)
         }
-        CircuitEvent::Health(health) => handle_health(state, group_id, id, health),
+        CircuitEvent::Health(health) => {
+            if health == CircuitHealth::Stalled && state.build_queue.is_uplink_slow() {
+                let steps = route.iter_steps().take(route.get_hop_count() - 1);
+                let relays = Vec::from_iter(steps.map(|step| step.to));
+                state.retry_budget.record_slow_uplink_stall(&relays, now);
+            }
+            handle_health(state, group_id, id, health)
+        }
         CircuitEvent::SilentHop(role) => {
             let is_last_guard =
                 role == Some(HopRole::Guard) && state.policy.is_last_guard_failing(now);
@@ -382,6 +389,7 @@ pub fn update_group(state: &mut State, id: GroupId, new_circuit: Option<Circuit>
                 .get_primary()
                 .is_none_or(|primary| primary.id != *id)
     });
+    let has_unconfirmed_move = group.circuits.has_unconfirmed_move();
     let move_time = group.circuits.get_move_time(group.kind, now);
     let return_time = (group.may_return_home()).then(|| group.circuits.compute_return_time(now));
     if let (Some(primary), Some(standby)) =
@@ -399,6 +407,10 @@ pub fn update_group(state: &mut State, id: GroupId, new_circuit: Option<Circuit>
         .set_deadline(Timer::Return(id), return_time.flatten());
     streams::update_group_streams(state, id);
     for circuit in surplus_circuits {
+        // Behind those cells waits its claim to be the standby, which would override its successor's.
+        if circuit.has_stale_cells && !has_unconfirmed_move {
+            state.effects.push_back(Effect::CloseCircuit(circuit.id));
+        }
         state.release_circuit(circuit.id);
     }
     if is_unused {

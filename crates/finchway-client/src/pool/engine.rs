@@ -67,6 +67,11 @@ impl Pool {
         self.state.build_queue.set_slow_uplink_rate(rate);
     }
 
+    /// Returns whether the client's own uplink has lately stalled its circuits.
+    pub fn is_uplink_congested(&self) -> bool {
+        self.state.retry_budget.is_uplink_congested(self.state.now)
+    }
+
     /// Returns the number of concurrent builds that fit the uplink, if it is slow.
     pub fn compute_build_count(&self) -> Option<usize> {
         self.state.build_queue.compute_build_count(self.state.now)

@@ -33,6 +33,13 @@ const CONGESTION_MEMORY: Duration = Duration::from_secs(12);
 const LATE_MARGIN: Duration = Duration::from_millis(50);
 /// Leaves half of the second within which a stream has to make progress.
 const MOVE_DELAY: Duration = Duration::from_millis(500);
+/// Replaces that while the client's own uplink is the cause, over which a move only sends more. With 0.5 s,
+/// 150 sessions behind 1 Mbit/s kept making 45 moves a second. A silent relay still moves them at once.
+const SLOW_UPLINK_MOVE_DELAY: Duration = Duration::from_secs(4);
+
+/// While the client's own uplink has a queue, this many stalls within [`CORRELATION_WINDOW`] that no guard
+/// or middle explains are due to that queue. Fewer circuits cannot sustain it with their repairs.
+const MIN_CONGESTION_STALL_COUNT: u32 = 8;
 
 /// A build that can wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +57,14 @@ pub struct RetryBudget {
     /// The shortest handshake with each guard, of which a client uses few.
     min_handshake_durations: HashMap<Identity, Duration>,
     backoff: Option<Backoff>,
+    slow_uplink_stalls: Option<StallSeries>,
+}
+
+struct StallSeries {
+    start_time: Instant,
+    count: u32,
+    /// The relays that could each have caused all of them.
+    suspects: Vec<Identity>,
 }
 
 struct Backoff {
@@ -59,6 +74,8 @@ struct Backoff {
     timely_build_count: u32,
     /// When a guard last answered late.
     congested_at: Option<Instant>,
+    /// The client's own uplink had a queue when its circuits stalled.
+    has_slow_uplink: bool,
 }
 
 impl RetryBudget {
@@ -81,16 +98,42 @@ impl RetryBudget {
             suspects.retain(|relay| relays.contains(relay));
             suspects.is_empty()
         });
-        if is_unexplained && self.get_backoff(now).is_none() {
-            tracing::debug!("timeouts have no common relay; pacing standby and spare circuits");
-            self.backoff = Some(Backoff {
+        if is_unexplained {
+            self.obtain_backoff(now);
+        }
+    }
+
+    /// Records a stall while the client's uplink is slow. A move could avoid any one of `relays`.
+    pub fn record_slow_uplink_stall(&mut self, relays: &[Identity], now: Instant) {
+        let stalls = &mut self.slow_uplink_stalls;
+        stalls.take_if(|series| now - series.start_time >= CORRELATION_WINDOW);
+        let series = stalls.get_or_insert_with(|| StallSeries {
+            start_time: now,
+            count: 0,
+            suspects: relays.to_vec(),
+        });
+        series.count += 1;
+        series.suspects.retain(|relay| relays.contains(relay));
+        if series.count >= MIN_CONGESTION_STALL_COUNT && series.suspects.is_empty() {
+            let backoff = self.obtain_backoff(now);
+            backoff.has_slow_uplink = true;
+            backoff.record_congestion(now);
+        }
+    }
+
+    fn obtain_backoff(&mut self, now: Instant) -> &mut Backoff {
+        self.backoff.take_if(|backoff| now >= backoff.end_time);
+        self.backoff.get_or_insert_with(|| {
+            tracing::debug!("no single relay explains the failures; pacing repairs");
+            Backoff {
                 end_time: now + add_jitter(MAX_BACKOFF_DURATION),
                 trial_time: now + add_jitter(SHORT_DELAY),
                 trial_id: None,
                 timely_build_count: 0,
                 congested_at: None,
-            });
-        }
+                has_slow_uplink: false,
+            }
+        })
     }
 
     /// Records that `guard` has answered the build `id` after `duration`. Returns whether that build
@@ -112,8 +155,7 @@ impl RetryBudget {
             return false;
         };
         if is_late {
-            backoff.congested_at = Some(now);
-            backoff.record_failure(now);
+            backoff.record_congestion(now);
         }
         is_late && backoff.trial_id == Some(id)
     }
@@ -146,9 +188,17 @@ impl RetryBudget {
         permits_trial
     }
 
+    /// Returns whether the client's own uplink has lately stalled its circuits.
+    pub fn is_uplink_congested(&self, now: Instant) -> bool {
+        self.get_backoff(now)
+            .is_some_and(|backoff| backoff.has_slow_uplink)
+            && self.get_repair_time(Repair::Stream, now) > now
+    }
+
     /// Returns how long streams stay on a stalled circuit although they have a standby.
     pub fn get_move_delay(&self, now: Instant) -> Duration {
         match self.get_repair_time(Repair::Stream, now) > now {
+            true if self.is_uplink_congested(now) => SLOW_UPLINK_MOVE_DELAY,
             true => MOVE_DELAY,
             false => Duration::ZERO,
         }
@@ -177,6 +227,11 @@ impl RetryBudget {
 }
 
 impl Backoff {
+    fn record_congestion(&mut self, now: Instant) {
+        self.congested_at = Some(now);
+        self.record_failure(now);
+    }
+
     fn record_failure(&mut self, now: Instant) {
         self.timely_build_count = 0;
         self.postpone_trial(now);

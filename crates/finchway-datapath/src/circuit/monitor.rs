@@ -83,6 +83,8 @@ pub(crate) struct Monitor {
     pub is_complete: bool,
     /// A cell that followed the client's `Extend` would reach the next hop without its layer.
     pub is_extending: bool,
+    /// The client's own uplink explains late receipts, and any further cell lengthens its queue.
+    pub is_uplink_congested: bool,
     /// At a far end: the client has left the circuit unused, or has asked to extend it.
     is_spare: bool,
     has_extend_request: bool,
@@ -132,6 +134,7 @@ impl Monitor {
             prober: Prober::new(now),
             is_complete: false,
             is_extending: false,
+            is_uplink_congested: false,
             is_spare: false,
             has_extend_request: false,
             is_client,
@@ -186,7 +189,10 @@ impl Monitor {
     /// Returns the standby if the far end must be told of it again, now that a cell has arrived.
     /// Cells without content count at a limited rate, or a far end could provoke ever more.
     pub fn take_used_standby(&mut self, has_content: bool, now: Instant) -> Option<Address> {
-        let (standby, is_used) = self.standby.as_mut()?;
+        let (standby, is_used) = self
+            .standby
+            .as_mut()
+            .filter(|_| !self.is_uplink_congested)?;
         ((has_content || now >= self.next_renewal_at) && mem::take(is_used)).then(|| {
             self.next_renewal_at = now + NOTICE_PROBE_INTERVAL;
             *standby
@@ -234,8 +240,10 @@ impl Monitor {
             self.standby_verified_at = Some(now);
             return self.prober.declare_stall(now);
         }
-        self.slowdown.record_late_sample(now);
-        self.prober.request_probe(now);
+        if !self.is_uplink_congested {
+            self.slowdown.record_late_sample(now);
+            self.prober.request_probe(now);
+        }
     }
 
     /// Returns a bound on the data that any of the circuit's streams has sent and the far end lacks.
@@ -421,6 +429,9 @@ impl Monitor {
             let primary = self.protected.and_then(|(_, address)| address);
             let primary = primary.filter(|_| sample < limit);
             return Ok(primary.map(|primary| Finding::FasterThan(primary, self.min_round_trip)));
+        }
+        if self.is_uplink_congested {
+            return Ok(None);
         }
         // Only a delay that two samples show has lasted for the time between them.
         let delay = sample - self.min_round_trip;

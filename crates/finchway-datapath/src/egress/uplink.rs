@@ -3,7 +3,7 @@
 use std::{
     mem,
     ops::Range,
-    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -34,6 +34,7 @@ pub struct Uplink {
     pub(super) delay_micros: AtomicU64,
     foreign_delay_micros: AtomicU64,
     next_socket_id: AtomicUsize,
+    is_congested: AtomicBool,
     shared_delay: Mutex<SharedDelay>,
     state: Mutex<State>,
 }
@@ -61,6 +62,7 @@ impl Uplink {
             delay_micros: AtomicU64::new(0),
             foreign_delay_micros: AtomicU64::new(0),
             next_socket_id: AtomicUsize::new(0),
+            is_congested: AtomicBool::new(false),
             shared_delay: Mutex::new(SharedDelay::new(now)),
             state: Mutex::new(State {
                 pacer: Pacer::new(UNLIMITED_RATE, now),
@@ -153,6 +155,16 @@ impl Uplink {
     pub(crate) fn get_input_limit(&self) -> f64 {
         let state = self.state.lock();
         state.input_limit.get_limit(state.bandwidth_rate)
+    }
+
+    /// Records whether a client has found that this uplink stalls its circuits. They then send no cell
+    /// whose only purpose is a move.
+    pub fn set_congestion(&self, is_congested: bool) {
+        self.is_congested.store(is_congested, Relaxed);
+    }
+
+    pub(crate) fn is_congested(&self) -> bool {
+        self.is_congested.load(Relaxed)
     }
 
     /// See [`InputLimit::get_slow_uplink_rate`].

@@ -655,3 +655,27 @@ fn client_closes_a_circuit_on_cells_that_the_protocol_does_not_call_for() {
         );
     }
 }
+
+#[test]
+fn late_claim_of_a_former_standby_does_not_displace_the_present_one() {
+    let mut case = Case::new(&mut Choices(&[]));
+    (0..3).for_each(|_| case.client.build_circuit(&mut case.network, EXIT));
+    run_for(&mut case, SECOND);
+    let former_standby = case.client.circuits.remove(1).address;
+    let mut case = open_idle_stream_in(case, EXIT, 0, (200, 200));
+    let primary = case.client.circuits[0].address;
+    for (circuit, command) in [
+        (primary, CircuitCommand::SetStandby(former_standby)),
+        (
+            former_standby,
+            CircuitCommand::Close(TeardownReason::Finished),
+        ),
+    ] {
+        case.network.nodes[CLIENT].post_to_circuit(circuit, command);
+        run_in_steps(&mut case, SECOND / 10);
+    }
+    case.network.nodes[MIDDLE].is_paused = true;
+    get_server(&mut case).write_limit = 200;
+    run_in_steps(&mut case, SECOND / 2);
+    assert_eq!(get_application(&mut case).read_bytes, 200);
+}

@@ -539,8 +539,30 @@ fn circuit_that_a_transfer_has_left_with_its_cells_is_replaced_after_the_confirm
     assert!(simulation.list_builds().is_empty());
     simulation.send_stream_event(0, StreamEvent::Opened);
     simulation.advance_time(0.2);
-    assert!(!simulation.circuits.contains_key(&previous_id.unwrap()));
+    assert_eq!(simulation.closed_ids, [previous_id.unwrap()]);
     assert_eq!(simulation.streams[0].circuit_id, home_id);
     let circuits = simulation.pool.list_circuits(simulation.now);
     assert!((circuits.iter()).any(|circuit| circuit.state == crate::CircuitState::Standby));
+}
+
+#[test]
+fn many_stalls_behind_a_slow_uplink_move_only_streams_with_a_silent_relay() {
+    for is_uplink_slow in [false, true] {
+        let mut simulation = Simulation::start([2, 3, 1]);
+        (0..20).for_each(|index| _ = simulation.open_stream(index));
+        (simulation.pool).set_slow_uplink_rate(is_uplink_slow.then_some(64_000.0));
+        let circuit_id = simulation.streams[19].circuit_id;
+        for index in 0..20 {
+            simulation.send_circuit_event(index, CircuitEvent::Health(CircuitHealth::Stalled));
+        }
+        simulation.advance_time(2.0);
+        assert_eq!(simulation.pool.is_uplink_congested(), is_uplink_slow);
+        assert_eq!(
+            simulation.streams[19].circuit_id == circuit_id,
+            is_uplink_slow
+        );
+        let silence = CircuitEvent::SilentHop(Some(finchway_protocol::hop::HopRole::Middle));
+        simulation.send_circuit_event(19, silence);
+        assert_ne!(simulation.streams[19].circuit_id, circuit_id);
+    }
 }

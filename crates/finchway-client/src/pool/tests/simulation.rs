@@ -74,6 +74,8 @@ pub struct Simulation {
     pub routes: Vec<Route>,
     /// The circuits whose probes the test has yet to answer.
     pub probed_ids: Vec<CircuitId>,
+    /// The circuits that the pool has closed ahead of their cells.
+    pub closed_ids: Vec<CircuitId>,
     pub dialed_guards: HashSet<Identity>,
     pub attached_far_ends: HashSet<Identity>,
     pub saved_sample: GuardSample,
@@ -144,6 +146,7 @@ impl Simulation {
             circuits: BTreeMap::new(),
             routes: Vec::new(),
             probed_ids: Vec::new(),
+            closed_ids: Vec::new(),
             dialed_guards: HashSet::new(),
             attached_far_ends: HashSet::new(),
             saved_sample: sample,
@@ -354,6 +357,7 @@ impl Simulation {
                     self.circuits.insert(circuit.order.id, circuit);
                 }
                 Effect::CloseCircuit(id) => {
+                    self.closed_ids.push(id);
                     assert!(self.circuits[&id].is_built());
                     assert!(
                         self.streams

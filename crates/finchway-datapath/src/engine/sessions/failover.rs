@@ -121,7 +121,11 @@ impl Sessions {
         if let Some(monitor) = forwarder.get_monitor(key) {
             let previous = monitor.protect_circuit(token, None, now);
             self.forget_standby(key, previous, context);
-            context.shared.standbys.lock().insert(token, address);
+            context
+                .shared
+                .standbys
+                .lock()
+                .insert_standby(token, address);
         }
     }
 
@@ -133,10 +137,7 @@ impl Sessions {
         context: &mut Context,
     ) {
         if let Some(token) = token {
-            let mut standbys = context.shared.standbys.lock();
-            if standbys.get(&token) == Some(&context.to_address(key)) {
-                standbys.remove(&token);
-            }
+            (context.shared.standbys.lock()).remove_standby(token, context.to_address(key));
         }
     }
 
@@ -238,6 +239,7 @@ impl Sessions {
         let Some(monitor) = forwarder.get_monitor(key) else {
             return;
         };
+        monitor.is_uplink_congested = context.shared.get_uplink().is_congested();
         let (has_messages, health, round_trip, time) = (
             monitor.has_messages(),
             monitor.take_health_change(now),
@@ -343,15 +345,16 @@ impl Sessions {
         let Some(circuit) = self.get_circuit_token(key, forwarder) else {
             return;
         };
-        let standby = forwarder.get_multiplexer(key).and_then(|end| {
-            let token = CircuitToken(end.token_scope.convert_token(circuit.0));
-            context.shared.standbys.lock().remove(&token)
-        });
-        if let (Some(standby), Some(monitor)) = (standby, forwarder.get_monitor(key)) {
+        let Some(end) = forwarder.get_multiplexer(key) else {
+            return;
+        };
+        let token = CircuitToken(end.token_scope.convert_token(circuit.0));
+        let standbys = context.shared.standbys.lock().take_standbys(token);
+        for standby in standbys {
             let request = MoveRequest {
                 circuit,
                 is_stalled,
-                received_bytes: monitor.prober.get_received_data_bytes(),
+                received_bytes: end.monitor.prober.get_received_data_bytes(),
                 // The standby sets this.
                 send_time_ms: 0,
             };
