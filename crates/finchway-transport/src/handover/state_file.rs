@@ -29,7 +29,12 @@ impl StateWriter {
     }
 
     pub fn write_record(&mut self, record: &impl Serialize) -> io::Result<()> {
-        ciborium::into_writer(record, &mut self.0).map_err(io::Error::other)
+        ciborium::into_writer(record, &mut self.0).map_err(|error| match error {
+            ciborium::ser::Error::Io(error) => {
+                io::Error::new(error.kind(), format!("cannot save the streams: {error}"))
+            }
+            error => io::Error::other(error),
+        })
     }
 
     pub fn finish_file(self) -> io::Result<File> {
