@@ -50,7 +50,21 @@ At a fault, streams with a standby are within twice their limit. The others wait
 The new build's invalid run with the cut had a stall p99 of 1,728. The later rule that [only two silent relays count as a failure](silent-relays.md) has not run at this size.
 
 **The stalls have improved, and the delay has not been shown to.** An earlier batch had 43, 38 and 36 ms for `b72fde2c`, against 40, 34 and 32 after the [changes to the exits](window-announcements.md). Here the new build is 5 to 14 ms worse in every comparison of that row.
-Its runs with the cut had later packets, and the p99 rests on about a dozen exchanges. A regression in the commits between the two batches is not excluded.
+Its runs with the cut had later packets, and the p99 rests on about a dozen exchanges.
+
+So we suspected a regression, and repeated the steady case with six seeds from 701, alternately, on a quiet host. All twelve runs were valid, and show none:
+
+| | 0.4.0 | `70b30be3` |
+|---|---|---|
+| Added p99 across saturated relays | 39.8, 40.2, 45.4, 35.3, 41.7, 38.6 | 37.4, 48.0, 45.2, 36.8, 33.1, 36.1 |
+| Its median | 40.0 | 37.1 |
+| The same in the first 15 s | 55, 49, 67, 38, 48, 53 | 41, 53, 35, 47, 51, 48 |
+| Excess p99 of all flows | 44, 42, 49, 39, 45, 40 | 42, 43, 41, 41, 36, 40 |
+| Refusal p99, of 1 to 18 refusals | 19, 4, 7, 12, 5, 18 | 11, 35, 1, 8, 9, 16 |
+| Downloads, Mbit/s | 66, 66, 68, 63, 67, 65 | 65, 69, 68, 70, 65, 71 |
+| Longest gap of a download | 634 to 892 | 603 to 811 |
+
+One build varies by 10 to 15 ms between seeds, so two runs cannot show a difference of 5.
 
 **What stands in the way now.** A stall waits 0.85 s for a heartbeat, and then for a build over new links ([silent relays](silent-relays.md)). A download's first window queues for about 18 ms at a slow exit, and a smaller one cuts replies.
 The measurement needs more probes, or more runs, to resolve 5 ms.
