@@ -45,11 +45,15 @@ At 32 MiB, that adds at most 9 MiB to the 64 of the total, where the manual allo
 
 The copy itself remains. The default leaves room for it. In a cgroup of 256 MiB (virtual time), the released version was killed when its 3,000 streams woke. The fixed one admitted 914, and peaked at 109 MiB while they were blocked, and at 132 in an upgrade.
 
-## What remains
+## The default on a large host
 
-**The default on a large host.** Each open stream has 16 KiB of credit and a server's window of 18 kB, which cannot be taken back. For 30,000 streams that is 1 GB of payload alone, beside 330 MiB of state.
-So 576 MiB could hold them only by evicting streams that have readers, or with windows that cut replies and break P3. `minimum_windows_fit_the_default_limit_on_a_large_host` is expected to fail.
-We did not bind a configured limit above the default either: raising it to 1 GiB would then lower the number of streams from 30,000 to 8,000.
+Each open stream has 16 KiB of credit and a server's window of 18 kB, which cannot be taken back. For 30,000 streams that is 1 GB of payload alone, beside 330 MiB of state. So 512 MiB cannot hold them,
+and at first any limit from the default on borrowed the host's memory. Now every limit binds, and the default is what the host has room for, up to 8 GiB. Queues and buffers keep 512 MiB of it, so no threshold has moved.
+
+Counting whole reservations would have left a host of 4 GiB 19,000 streams. Their part in the kernel therefore counts only up to the maximum of `tcp_mem`.
+`minimum_windows_fit_the_default_limit_on_a_large_host` was the expected failure, and asserts the computed total.
+
+Cost: an exit whose file sets 512 MiB on a large host admits about 3,500 streams instead of 30,000. One with 1 GiB of RAM and the default admits about 4,000 instead of 8,000, by calculation.
 
 ## Test
 

@@ -19,4 +19,6 @@ A stream whose client has acknowledged an end that followed the acknowledgement 
 **Test.** `client_learns_of_a_complete_upload_after_an_outage_that_took_its_final_acknowledgement` fails without the fix.
 
 **Cost and limits.** Up to 8 KiB per circuit for 20 s, and 100,000 tokens. A far end is not told why a circuit ends, so ordinary closes within 20 s of a completion count too, and 50,000 such circuits still displace a token.
-A completion just before an upgrade of the far end still has only 120 s.
+
+**Upgrades.** A completion just before an upgrade of the far end had only 120 s, because its circuit ended without passing its list on. Saving the registry now takes the lists of all circuits, in the same field.
+`client_learns_of_a_complete_upload_whose_final_acknowledgement_an_upgrade_took` failed without that.

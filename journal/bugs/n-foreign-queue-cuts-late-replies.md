@@ -37,4 +37,4 @@ With over about 60 transfers for each 10 Mbit/s, a queue still locks buffers and
 ## Tests
 
 `another_programs_queue_neither_locks_buffers_nor_defers_restorations`, and `input_without_a_lease_that_fills_the_line_locks_buffers` for the second condition.
-`servers_that_finish_together_on_a_congested_line_get_their_windows_back` is expected to fail.
+The deferral [now takes lost segments](n-queued-bytes-look-like-silence.md).

@@ -70,10 +70,10 @@ The last three rows are single runs in real time. An upgrade before that read lo
 
 ## What remains
 
-A later request on an idle connection is still split in a surge, and its server can still lose a reply by closing with unread input. Without that, `used-wake` has gaps of 8 s, and plain TCP loses 29 of 30 such replies too.
+Nothing: [later requests](../surges-without-withdrawal.md) now keep their windows too.
 
 ## Tests
 
 `a_surge_sends_a_connections_first_request_in_one_segment`, `first_requests_among_downloads_each_admit_a_first_flight`, and `surge_of_first_requests_keeps_every_window_with_the_privilege` on a real exit.
 `first_requests_wait_for_room_while_later_ones_surge` covers the mix, `first_requests_of_a_surge_each_take_only_a_first_window_of_the_line` the single flight, and `first_requests_exceed_a_guessed_rate_only_while_their_answers_meet_no_queue` the returned leases.
-`later_requests_among_downloads_each_admit_a_first_flight` is expected to fail.
+Those of the split and the mix went with the withdrawals.

@@ -45,6 +45,6 @@ With seed 41, chat's excess p99 went from 33 to 47 ms in `surge`, and from 65 to
 ## What remains
 
 With 300 requests at 10 Mbit/s, the running download still misses P4 by 0.1 s, while the surge's transfers resume. A round of 301 turns alone takes 0.6 to 0.8 s there.
-An upgrade forgets the deferrals.
+An upgrade forgets the deferrals. [Turns at a bounded rate](../surges-without-withdrawal.md#turns-during-a-surge) have since replaced them.
 
 **Tests.** `running_download_moves_every_second_during_a_surge_of_first_requests` failed before. `a_lasting_backlog_of_requests_starves_no_new_transfer` fails if the deferral lasts until no request is held.
