@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_protocol::{frame::CircuitPurpose, reason::RefusalReason};
+use finchway_protocol::{frame::CircuitPurpose, hop::HopRole, reason::RefusalReason};
 use finchway_transport::Load;
 
 use super::{
@@ -189,7 +189,11 @@ impl Ledger {
                 self.move_priority_until = Some(now + MOVE_PRIORITY_DURATION);
             }
             Ok(()) if class.get_paced_role().is_some() => {
-                let lease = (self.starting_circuits).create_lease(usage.requester, UNIT_WEIGHT);
+                // Later hops cannot tell clients apart, so each of their starts has its own holder.
+                let client = (usage.requester)
+                    .filter(|_| class.get_paced_role() == Some(HopRole::Guard))
+                    .unwrap_or_else(Holder::create_unique);
+                let lease = (self.starting_circuits).create_lease(Some(client), UNIT_WEIGHT);
                 // Leases that expired together would let the next circuits start together too.
                 let max_count = policy::compute_start_limit(capacity, usage).unwrap_or(usize::MAX);
                 let spacing = START_DURATION.div_f64(max_count as f64);

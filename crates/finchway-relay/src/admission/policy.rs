@@ -394,7 +394,7 @@ fn has_room_for_start(usage: &Usage, rate: u64) -> bool {
 
 /// Admits a crowd gradually, so that the measured load can stop it. See `journal/crowds.md`.
 fn check_pace(capacity: &Capacity, usage: &Usage, class: RequestClass) -> Result<(), Refusal> {
-    let (Some(role), Some(rate), Some(max_count)) = (
+    let (Some(_), Some(rate), Some(max_count)) = (
         class.get_paced_role(),
         capacity.get_known_rate(),
         compute_start_limit(capacity, usage),
@@ -415,14 +415,17 @@ fn check_pace(capacity: &Capacity, usage: &Usage, class: RequestClass) -> Result
             false => reason.into(),
         });
     }
+    let starts = usage.starting_circuits;
+    if starts.get_held_count() == 0 {
+        // Starts cannot be taken back, so a client's first one passes some of the others' further ones.
+        let passed_count = starts.get_repeated_count().min(max_count / 2);
+        return (starts.get_used_count() - passed_count < max_count)
+            .then_some(())
+            .ok_or(RefusalScope::Pace.to_refusal(reason));
+    }
+    // Only this client waits. Its requests must not make a crowd, whose lower limit applies to all.
     let limit = Limit::new(max_count, RefusalReason::CircuitRate);
-    if (usage.starting_circuits.ignore_holder().check_unit(limit)).is_err() {
-        return Err(RefusalScope::Pace.to_refusal(reason));
-    }
-    if role == HopRole::Guard {
-        (usage.starting_circuits.check_unit(limit)).map_err(|_| limit.reason)?;
-    }
-    Ok(())
+    Ok(starts.check_unit(limit).map_err(|_| limit.reason)?)
 }
 
 /// Returns why a node that can send `rate` does not let a new user start.

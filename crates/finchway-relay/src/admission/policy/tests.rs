@@ -394,9 +394,7 @@ fn one_client_takes_not_all_starts_of_a_guard() {
     assert_eq!(node.find_refusal(class), None);
 }
 
-/// Known issue: remove `should_panic` and its row once this test no longer panics.
 #[test]
-#[should_panic(expected = "two addresses leave")]
 fn two_addresses_leave_new_users_a_third_of_the_starts_of_a_guard() {
     let mut node = create_loaded_node(100);
     node.set_interactive_rate(600 * UPLINK_RATE_PER_CIRCUIT);
@@ -419,6 +417,31 @@ fn two_addresses_leave_new_users_a_third_of_the_starts_of_a_guard() {
         2 * user_count >= greedy_count,
         "two addresses leave {user_count} starts, and take {greedy_count}"
     );
+}
+
+#[test]
+fn a_few_addresses_that_keep_requesting_circuits_refuse_no_new_user_of_a_guard() {
+    for (address_count, low_rate_percent) in [(2, 60), (4, 40), (8, 40)] {
+        let mut node = create_loaded_node(100);
+        node.set_interactive_rate(10 * low_rate_percent * UPLINK_RATE_PER_CIRCUIT);
+        let class = create_circuit_class(Normal, HopRole::Guard);
+        let addresses = Vec::from_iter((0..address_count).map(|_| Holder::create_unique()));
+        for step_index in 0..2000 {
+            for &address in &addresses {
+                let usage = node.ledger.get_usage(node.load, Some(address), node.now);
+                let decision = decide_admission(&node.capacity, &usage, class);
+                (node.ledger).record_decision(&node.capacity, &usage, class, decision, node.now);
+            }
+            if step_index % 20 == 0 {
+                let refusal = node.find_refusal(class);
+                assert_eq!(
+                    refusal, None,
+                    "step {step_index} of {address_count} addresses"
+                );
+            }
+            node.now += START_DURATION / 100;
+        }
+    }
 }
 
 #[test]
