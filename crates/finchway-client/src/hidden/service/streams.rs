@@ -33,6 +33,9 @@ const MAX_STREAM_COUNT: usize = 1000;
 /// node's own streams therefore find memory, however many a service's clients open.
 const MEMORY_PER_STREAM: u64 = 256 * 1024;
 
+/// A browser opens six streams to a host.
+const TYPICAL_STREAM_COUNT: usize = 8;
+
 const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Whoever has a stream's token can resume it, so a stream must end with its client's authorization.
@@ -272,13 +275,14 @@ impl ServiceState {
         circuit: &CircuitShare,
         has_memory: bool,
     ) -> Result<(), ResetReason> {
-        // A circuit to a public service gets only as many streams as stay free for others.
-        let earlier_count = Arc::strong_count(circuit) - 2;
-        let reserved_count =
-            usize::from(self.authorized_clients.borrow().is_none()) * earlier_count;
-        if self.streams.count_streams() + reserved_count <= compute_stream_limit(node, has_memory) {
+        // The clients of a private service are trusted.
+        let held_count = usize::from(self.authorized_clients.borrow().is_none())
+            * (Arc::strong_count(circuit) - 2);
+        if self.streams.count_streams()
+            <= compute_usable_count(held_count, compute_stream_limit(node, has_memory))
+        {
             Ok(())
-        } else if self.streams.close_expendable_stream(reserved_count) {
+        } else if self.streams.close_expendable_stream(held_count) {
             Err(ResetReason::Busy)
         } else {
             Err(ResetReason::Overloaded)
@@ -313,6 +317,17 @@ fn compute_stream_limit(node: &HiddenNode, has_memory: bool) -> usize {
     MAX_STREAM_COUNT.min(memory_limit).min(descriptor_limit)
 }
 
+/// Returns how many of a public service's `max_count` streams may be open once a circuit with `held_count`
+/// has opened another. The rest is kept for circuits with fewer, since no open stream is taken back.
+fn compute_usable_count(held_count: usize, max_count: usize) -> usize {
+    let reserved_eighths = match held_count {
+        0 => 0,
+        1..TYPICAL_STREAM_COUNT => 1,
+        _ => 3,
+    };
+    max_count.saturating_sub(held_count.max(max_count * reserved_eighths / 8))
+}
+
 async fn connect_stream(stream: PendingStream, address: SocketAddr, registration: Registration) {
     let connect = connect_destination(address, None, Default::default());
     match timeout(CONNECT_TIMEOUT, connect).await {
@@ -326,5 +341,27 @@ async fn connect_stream(stream: PendingStream, address: SocketAddr, registration
         }
         // Other causes would describe the service's host and network.
         Ok(Err(_)) | Err(_) => stream.reject(ResetReason::HostUnreachable),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns how many streams the last of `circuit_count` circuits gets, if each opens all it can.
+    fn count_last_streams(circuit_count: usize) -> usize {
+        let (mut open_count, mut held_count) = (0, 0);
+        for _ in 0..circuit_count {
+            held_count = 0;
+            while open_count < compute_usable_count(held_count, MAX_STREAM_COUNT) {
+                (open_count, held_count) = (open_count + 1, held_count + 1);
+            }
+        }
+        held_count
+    }
+
+    #[test]
+    fn streams_of_a_public_service_last_for_as_many_circuits_as_it_admits() {
+        assert_eq!([1, 32, 128].map(count_last_streams), [500, 8, 1]);
     }
 }

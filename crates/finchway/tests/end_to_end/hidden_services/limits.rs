@@ -34,6 +34,26 @@ fn service_admits_others_beside_a_client_that_opens_all_it_can_and_after_it_has_
 }
 
 #[test]
+fn service_admits_others_beside_a_dozen_circuits_that_open_all_they_can() {
+    let testnet = Testnet::start(&["--relays=12"]);
+    let host = Node::start_with(&testnet, "host", |settings| {
+        settings.data_path.max_queue_memory = 32 << 20;
+    });
+    let service = host.publish(&ServiceKey::generate(), start_echo_server(), None);
+    let (hostname, mut streams) = (service.get_name().to_string(), Vec::new());
+    let [greedy, visitor] = ["greedy", "visitor"].map(|name| Node::start(&testnet, name));
+    greedy.run(async {
+        for options in [(); 12].map(|()| create_isolated_options()) {
+            while let Ok(stream) = greedy.client.connect(&hostname, PORT, &options).await {
+                streams.push(stream);
+            }
+        }
+    });
+    assert!(streams.len() >= 64, "{} streams", streams.len());
+    visitor.assert_echoes(&mut visitor.connect(service.get_name()).unwrap(), b"beside");
+}
+
+#[test]
 fn abandoned_requests_for_many_hostnames_leave_a_bounded_number_of_sessions() {
     const HOSTNAME_COUNT: usize = 1200;
     const MAX_SESSION_COUNT: usize = 1000;
