@@ -73,7 +73,7 @@ pub enum CircuitCommand {
     SendMessage(ControlMessage),
     /// Names another circuit of this client to the same far end, which then reports stalls over it.
     SetStandby(Address),
-    /// Demotes a client's circuit whenever it exceeds these shares.
+    /// Marks a client's circuit as excess whenever it exceeds these shares.
     LimitLowRateLoad(Box<CircuitLoad>),
     /// Measures the round trip of a client's finished circuit.
     Probe,
@@ -185,6 +185,7 @@ pub(crate) enum WorkerCommand {
     },
     /// The circuit's other channel has been demoted.
     Demote(ChannelKey),
+    MarkExcess(ChannelKey),
     /// A heartbeat is overdue on or behind the circuit's other channel.
     Stall(ChannelKey),
     /// The link of the circuit's other channel is about to time out, or no longer is.

@@ -45,6 +45,8 @@ pub struct Load {
     pub interactive_rate: u64,
     /// The same if each open circuit had the mean rate of the last few seconds.
     pub sustained_interactive_rate: u64,
+    /// The part of `interactive_rate` that the node demotes if it needs the room.
+    pub excess_rate: u64,
     /// Bytes per second of all cells sent, averaged over a few seconds.
     pub relayed_rate: u64,
     /// The measured or configured ceiling of the uplink in bytes per second, once there is one.
@@ -182,6 +184,7 @@ impl Shared {
             load.stream_count += statistics.stream_count as usize;
             load.interactive_rate += statistics.interactive_rate as u64;
             load.sustained_interactive_rate += statistics.sustained_interactive_rate as u64;
+            load.excess_rate += statistics.excess_rate as u64;
             load.relayed_rate += statistics.relayed_rate as u64;
         }
         load

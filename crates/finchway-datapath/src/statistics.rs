@@ -54,6 +54,9 @@ pub struct Statistics {
     /// Bytes per second of all cells sent, over a few seconds.
     pub relayed_rate: f64,
     pub(crate) unmetered_interactive_bytes: usize,
+    /// The part of `interactive_rate` that excess circuits carry.
+    pub excess_rate: f64,
+    pub(crate) unmetered_excess_bytes: usize,
     pub event_loop_lag: Duration,
 }
 

@@ -19,6 +19,8 @@ const LINK_CAPABILITY: u16 = 3;
 const STORE_CAPABILITY: u16 = 8;
 /// The relay joins the circuits of hidden services and their clients.
 const GATEWAY_CAPABILITY: u16 = 9;
+/// The relay knows the circuit purpose `Excess`.
+const EXCESS_CAPABILITY: u16 = 10;
 /// Versions 2 and 3, of the releases 0.2.0 and 0.3.0.
 const OUTDATED_LINK_CAPABILITIES: [u16; 2] = [1, 2];
 
@@ -53,7 +55,12 @@ impl RelayDetails {
         Self {
             nickname: nickname.trim().into(),
             contact: contact.trim().into(),
-            capabilities: vec![LINK_CAPABILITY, STORE_CAPABILITY, GATEWAY_CAPABILITY],
+            capabilities: vec![
+                LINK_CAPABILITY,
+                STORE_CAPABILITY,
+                EXCESS_CAPABILITY,
+                GATEWAY_CAPABILITY,
+            ],
             unknown_fields: UnknownFields::default(),
         }
     }
@@ -84,6 +91,10 @@ impl RelayDetails {
     /// Returns whether a relay with these details and `roles` is a gateway of hidden services.
     pub fn is_gateway(&self, roles: Roles) -> bool {
         roles.middle && self.capabilities.contains(&GATEWAY_CAPABILITY)
+    }
+
+    pub fn supports_excess_purpose(&self) -> bool {
+        self.capabilities.contains(&EXCESS_CAPABILITY)
     }
 
     pub(crate) fn is_store(&self) -> bool {

@@ -26,6 +26,8 @@ pub enum Extension {
     HiddenServices = 8,
     /// Of a link: [`Frame::Readmit`](crate::frame::Frame::Readmit).
     Readmit = 12,
+    /// Of a link: [`Frame::Excess`](crate::frame::Frame::Excess).
+    Excess = 13,
     /// Of a circuit: [`TargetKind::Datagram`](crate::message::TargetKind::Datagram).
     Datagrams = 16,
     /// Of a join: a hidden service accepts this only while it has no room for a new stream, or stops.
@@ -58,6 +60,7 @@ impl Extension {
             | Self::Demote
             | Self::Deactivate
             | Self::Readmit
+            | Self::Excess
             | Self::MiddleSilent
             | Self::Deadline
             | Self::Delivery => ExtensionScope::Link,

@@ -1,9 +1,9 @@
-//! Keeps this client's low-rate circuits from filling a relay that is smaller than their guard.
+//! Keeps this client's low-rate circuits from filling a middle or an exit.
 
 use std::{collections::HashMap, time::Instant};
 
 use finchway_directory::Subscriber;
-use finchway_protocol::identity::Identity;
+use finchway_protocol::{frame::CircuitPurpose, identity::Identity};
 use finchway_scheduler::priority::{CircuitLoad, HopShare};
 use finchway_transport::Circuit;
 use parking_lot::Mutex;
@@ -23,6 +23,16 @@ impl HopShares {
         }
     }
 
+    /// Returns the purpose of a request to the middle or exit `relay` for a new stream's circuit.
+    pub fn select_purpose(&self, relay: &Relay) -> CircuitPurpose {
+        let is_exceeded = (self.by_relay.lock().get(&relay.identity))
+            .is_some_and(|share| share.is_exceeded(Instant::now()));
+        match is_exceeded && relay.details.supports_excess_purpose() {
+            true => CircuitPurpose::Excess,
+            false => CircuitPurpose::Normal,
+        }
+    }
+
     /// `relays` start with the guard of `circuit`. A relay's weight stands for its capacity.
     pub fn limit_circuit<'a>(
         &self,
@@ -30,18 +40,14 @@ impl HopShares {
         relays: impl IntoIterator<Item = &'a Relay>,
     ) {
         let (view, now) = (self.subscriber.get_view(), Instant::now());
-        let mut rates =
-            (relays.into_iter()).map(|relay| (relay.identity, view.get_weight(&relay.identity)));
-        // An unlisted guard may have any capacity.
-        let guard_rate = rates.next().and_then(|(_, rate)| rate).unwrap_or(u64::MAX);
         let by_relay = &mut *self.by_relay.lock();
         if by_relay.len() == by_relay.capacity() {
             by_relay.retain(|_, share| share.is_in_use());
         }
-        let hops = Vec::from_iter(rates.filter_map(|(identity, rate)| {
-            let rate = rate.filter(|&rate| HopShare::is_needed(rate, guard_rate))?;
+        let hops = Vec::from_iter(relays.into_iter().skip(1).filter_map(|relay| {
+            let rate = view.get_weight(&relay.identity)?;
             let share = by_relay
-                .entry(identity)
+                .entry(relay.identity)
                 .or_insert_with(|| HopShare::new(now));
             Some((share.clone(), rate))
         }));

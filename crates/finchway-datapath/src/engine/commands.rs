@@ -129,6 +129,10 @@ impl Engine {
                 self.forwarder
                     .demote_circuit(key, &mut self.links, &mut self.context)
             }
+            WorkerCommand::MarkExcess(key) => {
+                self.forwarder
+                    .mark_excess_circuit(key, &mut self.links, &mut self.context)
+            }
             WorkerCommand::Stall(key) => {
                 self.forwarder
                     .request_stall_notice(key, &mut self.links, &mut self.context)

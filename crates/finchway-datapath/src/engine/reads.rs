@@ -120,9 +120,15 @@ impl Engine {
                 self.forwarder
                     .handle_readmission(key, &mut self.links, &mut self.context)
             }
+            // These two count only on their way from the client.
+            Frame::Demote { .. } | Frame::Excess { .. } if !self.forwarder[key].is_inbound => {}
             Frame::Demote { .. } => {
                 self.forwarder
-                    .handle_demotion(key, &mut self.links, &mut self.context)
+                    .demote_circuit(key, &mut self.links, &mut self.context)
+            }
+            Frame::Excess { .. } => {
+                self.forwarder
+                    .mark_excess_circuit(key, &mut self.links, &mut self.context)
             }
             Frame::TimeoutWarning {
                 circuit_id,

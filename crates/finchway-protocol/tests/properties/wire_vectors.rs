@@ -72,6 +72,7 @@ fn frames_match_their_vectors() {
         (Frame::Activate { circuit_id }, "0d ac02"),
         (Frame::Demote { circuit_id }, "10 ac02"),
         (Frame::Deactivate { circuit_id }, "11 ac02"),
+        (Frame::Excess { circuit_id }, "12 ac02"),
         (Frame::Readmit { circuit_id }, "18 ac02"),
         (
             Frame::MiddleSilent {

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_protocol::{frame::CircuitPurpose, hop::HopRole, reason::RefusalReason};
+use finchway_protocol::{frame::CircuitPurpose, reason::RefusalReason};
 use finchway_transport::Load;
 
 use super::{
@@ -44,6 +44,8 @@ pub struct Usage {
     pub circuits: PoolUsage,
     /// New users' circuits that the node has admitted within `START_DURATION`.
     pub starting_circuits: PoolUsage,
+    /// Those that clients of a guard have started although [`policy::has_start_share`].
+    pub excess_start_count: usize,
     /// The low-rate load when the first of them started, or zero.
     pub rate_before_starts: u64,
     /// The starts of the `START_DURATION` before that.
@@ -73,6 +75,20 @@ pub struct Usage {
     pub bulk_rate: u64,
 }
 
+impl Usage {
+    /// Returns the usage without the traffic of excess circuits, which yields to that of other clients.
+    pub fn ignore_excess_load(mut self) -> Self {
+        for rate in [
+            &mut self.load.interactive_rate,
+            &mut self.load.sustained_interactive_rate,
+            &mut self.rate_before_starts,
+        ] {
+            *rate = rate.saturating_sub(self.load.excess_rate);
+        }
+        self
+    }
+}
+
 /// Refusals of [`RefusalScope::Pace`] that follow each other closely.
 #[derive(Clone, Copy)]
 struct Burst {
@@ -99,6 +115,7 @@ struct Start {
     /// The node's low-rate load at the admission.
     interactive_rate: u64,
     _lease: Lease,
+    _excess_lease: Option<Lease>,
 }
 
 /// The counters behind [`Usage`], which documents them. A dropped lease updates its pool by itself.
@@ -114,6 +131,7 @@ pub struct Ledger {
     pub streams: Pool,
     pub connecting_streams: Pool,
     starting_circuits: Pool,
+    excess_starts: Pool,
     /// Earliest first.
     starts: VecDeque<Start>,
     /// When the leases that expired within `START_DURATION` did so, earliest first.
@@ -138,6 +156,7 @@ impl Ledger {
             load,
             requester,
             starting_circuits: self.starting_circuits.get_usage(requester),
+            excess_start_count: self.excess_starts.get_used_count(),
             rate_before_starts: self
                 .starts
                 .front()
@@ -189,11 +208,7 @@ impl Ledger {
                 self.move_priority_until = Some(now + MOVE_PRIORITY_DURATION);
             }
             Ok(()) if class.get_paced_role().is_some() => {
-                // Later hops cannot tell clients apart, so each of their starts has its own holder.
-                let client = (usage.requester)
-                    .filter(|_| class.get_paced_role() == Some(HopRole::Guard))
-                    .unwrap_or_else(Holder::create_unique);
-                let lease = (self.starting_circuits).create_lease(Some(client), UNIT_WEIGHT);
+                let lease = (self.starting_circuits).create_lease(usage.requester, UNIT_WEIGHT);
                 // Leases that expired together would let the next circuits start together too.
                 let max_count = policy::compute_start_limit(capacity, usage).unwrap_or(usize::MAX);
                 let spacing = START_DURATION.div_f64(max_count as f64);
@@ -202,6 +217,8 @@ impl Ledger {
                     expires_at: spaced_expiry.unwrap_or(now).max(now + START_DURATION),
                     interactive_rate: usage.load.interactive_rate,
                     _lease: lease,
+                    _excess_lease: policy::has_start_share(usage, class, max_count)
+                        .then(|| self.excess_starts.create_lease(None, UNIT_WEIGHT)),
                 });
             }
             Err(refusal) if refusal.scope == RefusalScope::Pace => {

@@ -48,6 +48,9 @@ const ASSUMED_SESSION_RATE: u64 = 5000;
 const START_INCREASE_SHARE: f64 = 0.02;
 /// A page that opens this many circuits waits at no node.
 const MIN_STARTING_COUNT: usize = 6;
+/// A client's share of a guard's starts. With a single start as the share, 40 clients with 21 requests each
+/// were not recognized as a crowd, and added 2 s to admitted chat.
+const START_SHARE_DIVISOR: usize = 16;
 /// The limit on low-rate traffic in a crowd, with `START_BYTES` for each starting circuit. Half of a
 /// chat's bytes are overhead, so at 35% a full uplink lost over a fifth of its goodput.
 const CROWD_LOW_RATE_PERCENT: u64 = 28;
@@ -129,8 +132,10 @@ impl RequestClass {
     /// follow admitted streams, and a far end could refuse a spare only by rejecting its stream.
     pub fn get_paced_role(self) -> Option<HopRole> {
         match self {
-            Self::Circuit(request) => (request.purpose == CircuitPurpose::Normal
-                && !request.is_loopback)
+            Self::Circuit(request) => (matches!(
+                request.purpose,
+                CircuitPurpose::Normal | CircuitPurpose::Excess
+            ) && !request.is_loopback)
                 .then_some(request.role),
             Self::Readmission { role } => role.is_guard_or_middle().then_some(role),
             _ => None,
@@ -195,6 +200,10 @@ pub fn decide_admission(
     usage: &Usage,
     class: RequestClass,
 ) -> Result<(), Refusal> {
+    let usage = &match class {
+        RequestClass::Circuit(request) if request.purpose == CircuitPurpose::Excess => *usage,
+        _ => usage.ignore_excess_load(),
+    };
     match class {
         RequestClass::Circuit(request) => decide_circuit(capacity, usage, request)?,
         RequestClass::Activation { role } => {
@@ -301,7 +310,9 @@ fn decide_circuit(
     request: CircuitRequest,
 ) -> Result<(), Refusal> {
     let capacity = &match request.purpose {
-        CircuitPurpose::Normal | CircuitPurpose::Service => capacity.apply_saturation(),
+        CircuitPurpose::Normal | CircuitPurpose::Service | CircuitPurpose::Excess => {
+            capacity.apply_saturation()
+        }
         _ => capacity.ignore_saturation(),
     };
     if let Some(reason) = find_overload(capacity, usage) {
@@ -416,16 +427,22 @@ fn check_pace(capacity: &Capacity, usage: &Usage, class: RequestClass) -> Result
         });
     }
     let starts = usage.starting_circuits;
-    if starts.get_held_count() == 0 {
-        // Starts cannot be taken back, so a client's first one passes some of the others' further ones.
-        let passed_count = starts.get_repeated_count().min(max_count / 2);
-        return (starts.get_used_count() - passed_count < max_count)
-            .then_some(())
-            .ok_or(RefusalScope::Pace.to_refusal(reason));
+    if has_start_share(usage, class, max_count) {
+        // Only this client waits. Its requests must not make a crowd, whose lower limit applies to all.
+        let limit = Limit::new(max_count, RefusalReason::CircuitRate);
+        return Ok(starts.check_unit(limit).map_err(|_| limit.reason)?);
     }
-    // Only this client waits. Its requests must not make a crowd, whose lower limit applies to all.
-    let limit = Limit::new(max_count, RefusalReason::CircuitRate);
-    Ok(starts.check_unit(limit).map_err(|_| limit.reason)?)
+    // Starts cannot be taken back, so this one passes some that other clients have beyond their shares.
+    let passed_count = usage.excess_start_count.min(max_count / 2);
+    (starts.get_used_count() - passed_count < max_count)
+        .then_some(())
+        .ok_or(RefusalScope::Pace.to_refusal(reason))
+}
+
+/// Returns whether the requester is a guard's client that has its share of `max_count` starts already.
+pub fn has_start_share(usage: &Usage, class: RequestClass, max_count: usize) -> bool {
+    class.get_paced_role() == Some(HopRole::Guard)
+        && usage.starting_circuits.get_held_count() >= max_count.div_ceil(START_SHARE_DIVISOR)
 }
 
 /// Returns why a node that can send `rate` does not let a new user start.

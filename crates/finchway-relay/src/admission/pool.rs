@@ -81,7 +81,6 @@ impl Holder {
 pub struct PoolUsage {
     pub lease_count: usize,
     total_weight: usize,
-    holder_count: usize,
     /// The requester's part of `total_weight`. `None` if the requester may take all of the pool.
     held_weight: Option<usize>,
 }
@@ -107,11 +106,6 @@ impl PoolUsage {
         self.held_weight.unwrap_or(0).div_ceil(UNIT_WEIGHT)
     }
 
-    /// Returns the leases beyond each holder's first. Every lease of the pool must have a holder.
-    pub fn get_repeated_count(self) -> usize {
-        self.lease_count - self.holder_count
-    }
-
     pub fn ignore_holder(self) -> Self {
         Self {
             held_weight: None,
@@ -125,7 +119,6 @@ impl PoolUsage {
             lease_count: self.lease_count + 1,
             total_weight: self.total_weight + weight,
             held_weight: self.held_weight.map(|held_weight| held_weight + weight),
-            ..self
         }
     }
 
@@ -135,7 +128,6 @@ impl PoolUsage {
             lease_count: self.lease_count - 1,
             total_weight: self.total_weight - weight,
             held_weight: self.held_weight.map(|held_weight| held_weight - weight),
-            ..self
         }
     }
 
@@ -236,7 +228,6 @@ impl Counters {
         PoolUsage {
             lease_count: self.lease_count,
             total_weight: self.total_weight,
-            holder_count: self.by_holder.len(),
             held_weight: requester.map(|holder| self.by_holder.get(&holder).copied().unwrap_or(0)),
         }
     }

@@ -1,7 +1,8 @@
 //! Keeps one client's low-rate circuits from filling the class and so closing a path to new users.
 //!
 //! A guard *demotes* the circuits with which a client exceeds its share: they count as bulk for a few
-//! seconds. It tells the later hops, which cannot tell clients apart. `journal/client-shares.md` has
+//! seconds. It tells the later hops, which cannot tell clients apart. For their own uplinks, those demote
+//! the circuits that clients have [marked](super::hop_share) as *excess*. `journal/client-shares.md` has
 //! the alternatives.
 
 use std::{
@@ -18,12 +19,17 @@ use crate::RateMeter;
 /// cannot shorten a queue that low-rate circuits form among themselves.
 pub const MAX_LOW_RATE_PERCENT: u64 = 70;
 
+/// Beyond this low-rate load, excess flows are demoted. It is above [`MAX_LOW_RATE_PERCENT`], so that sessions
+/// which a hop has admitted keep their priority until other clients need the room. At 63%, a burst of
+/// sessions delayed the earlier ones of the same four clients by 0.9 s.
+const MAX_EXCESS_FRACTION: f64 = 0.8;
+
 /// The part of the uplink that clients' shares divide. The margin to [`MAX_LOW_RATE_PERCENT`] covers
 /// the delay of a demotion, and later hops that measure a somewhat lower capacity.
-pub(super) const SHARED_FRACTION: f64 = 0.6;
+const SHARED_FRACTION: f64 = 0.6;
 
 /// A client may have this multiple of the rate that stays free, so alone it gets 7/8 of the shared part.
-pub(super) const SHARE_FACTOR: f64 = 7.0;
+const SHARE_FACTOR: f64 = 7.0;
 
 /// Every client may run three circuits at the highest low rate, however many clients there are.
 pub(super) const MIN_CLIENT_RATE: f64 = 3.0 * LOW_RATE_CELL_BYTES_PER_SECOND as f64;
@@ -93,6 +99,11 @@ impl ClientLoad {
         self.exceeded_share_at = Some(now);
         2.0 * flow_rate >= self.weighted_bytes.get_rate(now) / rate
     }
+
+    pub fn has_exceeded_share(&self, now: Instant) -> bool {
+        // The client's rate takes a while to exceed its share again after its demotions end.
+        (self.exceeded_share_at).is_some_and(|time| now < time + 2 * DEMOTION_DURATION)
+    }
 }
 
 impl<T: Copy> Scheduler<T> {
@@ -102,7 +113,9 @@ impl<T: Copy> Scheduler<T> {
         let time = self.to_micros(now);
         let flow = &mut self.flows[id.0];
         let is_demoted = time < flow.demoted_until;
-        if flow.client.is_some() {
+        let is_metered =
+            flow.client.is_some() || time < flow.excess_until || flow.counts_as_demoted;
+        if is_metered {
             let interval = time.saturating_sub(flow.served_at.unwrap_or(time));
             flow.recent_bytes *=
                 (-Duration::from_micros(interval).div_duration_f32(TIME_CONSTANT)).exp();
@@ -119,39 +132,42 @@ impl<T: Copy> Scheduler<T> {
             true => amounts.demoted += wire_bytes as f64,
             false => amounts.prioritized += wire_bytes as f64,
         }
-        let Some(client) = &flow.client else {
+        if !is_metered {
+            flow.recent_bytes = 0.0;
             return false;
-        };
+        }
         flow.recent_bytes += wire_bytes as f32;
         if is_demoted {
             return false;
         }
-        let flow_rate = to_rate(flow.recent_bytes.into());
         let total_rate = self.low_rates.prioritized + to_rate(amounts.prioritized);
-        let free_rate = SHARED_FRACTION * self.total_rate - total_rate;
-        let mut load = client.lock_low_rate_load();
-        load.record_bytes(wire_bytes as f64, flow_rate, now);
-        let must_demote = load.check_share(
-            flow_rate,
-            (SHARE_FACTOR * free_rate).max(MIN_CLIENT_RATE),
-            now,
-        );
-        drop(load);
+        let must_demote = match &flow.client {
+            Some(client) => {
+                let flow_rate = to_rate(flow.recent_bytes.into());
+                let free_rate = SHARED_FRACTION * self.total_rate - total_rate;
+                let max_rate = (SHARE_FACTOR * free_rate).max(MIN_CLIENT_RATE);
+                let mut load = client.lock_low_rate_load();
+                load.record_bytes(wire_bytes as f64, flow_rate, now);
+                load.check_share(flow_rate, max_rate, now)
+            }
+            None => time < flow.excess_until && total_rate > MAX_EXCESS_FRACTION * self.total_rate,
+        };
         self.transfer_recent_bytes(id, must_demote, now);
         must_demote
     }
 
-    /// Moves the recent traffic of a client's flow to the class that it now has. The rates then change
+    /// Moves the recent traffic of a flow to the class that it now has. The rates then change
     /// at once. If they lagged, all flows would be demoted together, and return together as a flood.
     fn transfer_recent_bytes(&mut self, id: FlowId, is_demoted: bool, now: Instant) {
         let flow = &mut self.flows[id.0];
-        if mem::replace(&mut flow.counts_as_demoted, is_demoted) != is_demoted
-            && let Some(client) = &flow.client
-        {
-            let byte_count = f64::from(flow.recent_bytes);
-            let change = if is_demoted { -byte_count } else { byte_count };
-            self.common.unmerged_low_rate_bytes.prioritized += change;
-            self.common.unmerged_low_rate_bytes.demoted -= change;
+        if mem::replace(&mut flow.counts_as_demoted, is_demoted) == is_demoted {
+            return;
+        }
+        let byte_count = f64::from(flow.recent_bytes);
+        let change = if is_demoted { -byte_count } else { byte_count };
+        self.common.unmerged_low_rate_bytes.prioritized += change;
+        self.common.unmerged_low_rate_bytes.demoted -= change;
+        if let Some(client) = &flow.client {
             (client.lock_low_rate_load()).record_bytes(change, to_rate(byte_count), now);
         }
     }
@@ -159,15 +175,26 @@ impl<T: Copy> Scheduler<T> {
     /// Makes the flow bulk, with the least weight, for a few seconds. Returns false, and changes nothing,
     /// during the first half of a demotion, which bounds how often a peer can make this node pass one on.
     pub fn demote_flow(&mut self, id: FlowId, now: Instant) -> bool {
-        let (time, duration) = (self.to_micros(now), DEMOTION_DURATION.as_micros() as Micros);
+        let time = self.to_micros(now);
         let flow = &mut self.flows[id.0];
-        let is_due = flow.demoted_until <= time + duration / 2;
+        let is_due = renew_expiry(&mut flow.demoted_until, time);
         if is_due {
-            flow.demoted_until = time + duration;
             // It has rarely been backlogged, so it would otherwise outweigh other clients' downloads.
             flow.usage.raise_age(Demand::MAX_AGE_SECONDS);
         }
         is_due
+    }
+
+    /// Makes the flow an excess one for as long as a demotion lasts. Returns as [`Self::demote_flow`] does.
+    pub fn mark_excess_flow(&mut self, id: FlowId, now: Instant) -> bool {
+        let time = self.to_micros(now);
+        renew_expiry(&mut self.flows[id.0].excess_until, time)
+    }
+
+    /// Returns whether this node demotes the flow if it needs the room. A guard has its own rule.
+    pub fn is_excess(&self, id: FlowId, now: Instant) -> bool {
+        let flow = &self.flows[id.0];
+        flow.client.is_none() && self.to_micros(now) < flow.excess_until
     }
 
     /// Demotes the flow `id` for as long as `circuit_flow`, whose data it carries on.
@@ -181,10 +208,17 @@ impl<T: Copy> Scheduler<T> {
         let total_rate = self.low_rates.prioritized + self.low_rates.demoted;
         total_rate > self.total_rate * MAX_LOW_RATE_PERCENT as f64 / 100.0
             && (self.flows[control_flow.0].client.as_ref())
-                .and_then(|client| client.lock_low_rate_load().exceeded_share_at)
-                // The client's rate takes a while to exceed its share again after its demotions end.
-                .is_some_and(|time| now < time + 2 * DEMOTION_DURATION)
+                .is_some_and(|client| client.lock_low_rate_load().has_exceeded_share(now))
     }
+}
+
+fn renew_expiry(expiry: &mut Micros, time: Micros) -> bool {
+    let duration = DEMOTION_DURATION.as_micros() as Micros;
+    let is_due = *expiry <= time + duration / 2;
+    if is_due {
+        *expiry = time + duration;
+    }
+    is_due
 }
 
 fn to_rate(recent_bytes: f64) -> f64 {

@@ -39,12 +39,14 @@ pub(super) struct Flow<T> {
     pub activity: Activity,
     pub usage: FlowUsage,
     pub decayed_count: DecayedCount,
-    /// The decayed low-rate service of a client's flow, as of `served_at`.
+    /// The decayed low-rate service of a client's or an excess flow, as of `served_at`.
     pub recent_bytes: f32,
     /// The low-rate load has `recent_bytes` among its demoted traffic.
     pub counts_as_demoted: bool,
     /// Until this time the flow is bulk whatever it sends, because its client exceeds its share.
     pub demoted_until: Micros,
+    /// Until this time the flow is demoted if the low-rate class is nearly full.
+    pub excess_until: Micros,
     /// The socket's virtual time at which the flow's last bulk service ended.
     pub virtual_finish: u64,
     pub first_served_at: Option<Micros>,
@@ -87,6 +89,7 @@ impl<T> Flow<T> {
             recent_bytes: 0.0,
             counts_as_demoted: false,
             demoted_until: 0,
+            excess_until: 0,
             virtual_finish: 0,
             first_served_at: None,
             served_at: None,

@@ -1,8 +1,9 @@
-//! A client's own limit on its low-rate traffic at a middle or exit that is smaller than its guard.
+//! A client's share of the low-rate class at a middle or exit.
 //!
 //! A guard [demotes](super::demotion) by its own uplink, and later hops cannot tell clients apart. Only
-//! the client knows which of its circuits meet at an exit. `journal/bugs/k09-client-fills-small-hop.md`
-//! has the alternatives.
+//! the client knows which of its circuits meet at an exit, and only the exit knows its load. So the client
+//! marks its *excess* circuits, and the hop demotes those when it must.
+//! `journal/bugs/k09-client-fills-small-hop.md` has the alternatives.
 
 use std::{
     sync::Arc,
@@ -11,15 +12,13 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::demotion::{
-    ClientLoad, DEMOTION_DURATION, MAX_LOW_RATE_PERCENT, MIN_CLIENT_RATE, SHARE_FACTOR,
-    SHARED_FRACTION, TIME_CONSTANT,
-};
+use super::demotion::{ClientLoad, DEMOTION_DURATION, MIN_CLIENT_RATE, TIME_CONSTANT};
 use super::{LOW_RATE_CELL_BYTES_PER_SECOND, activity::BURST_SECONDS};
 use crate::{RateMeter, TokenBucket};
 
-/// The part of a guard's uplink that a client gets when it is alone there.
-const LONE_SHARE: f64 = SHARED_FRACTION * SHARE_FACTOR / (SHARE_FACTOR + 1.0);
+/// The part of a hop's capacity that a client keeps at any load, so that six clients do not fill the class.
+/// A smaller one would show the hop more of the circuits that belong together.
+const HOP_FRACTION: f64 = 0.1;
 
 /// A circuit is active from a burst of this size until its traffic has stayed below that rate for 8 s. At
 /// longer intervals, low-rate bursts do not fill a relay even if each of its circuits carries them.
@@ -45,7 +44,8 @@ pub struct CircuitLoad {
     idle_allowance: TokenBucket,
     active_since: Option<Instant>,
     /// `None` while `shares` include `bytes`.
-    demoted_until: Option<Instant>,
+    excess_until: Option<Instant>,
+    marked_at: Option<Instant>,
 }
 
 impl HopShare {
@@ -58,67 +58,77 @@ impl HopShare {
         Arc::strong_count(&self.0) > 1
     }
 
-    /// Returns whether a client's share of a guard with `guard_rate` could fill a hop with `hop_rate`.
-    pub fn is_needed(hop_rate: u64, guard_rate: u64) -> bool {
-        LONE_SHARE * guard_rate as f64 > (hop_rate * MAX_LOW_RATE_PERCENT) as f64 / 100.0
+    /// Returns whether the client has recently had excess circuits through this relay.
+    pub fn is_exceeded(&self, now: Instant) -> bool {
+        self.0.lock().has_exceeded_share(now)
     }
 }
 
 impl CircuitLoad {
-    /// Takes the share at each small hop, with the capacity of that hop in bytes per second.
+    /// Takes the share at each later hop, with the capacity of that hop in bytes per second.
     pub fn new(hops: impl IntoIterator<Item = (HopShare, u64)>, now: Instant) -> Self {
         let max_rate = LOW_RATE_CELL_BYTES_PER_SECOND as f64;
         let compute_limit =
-            |(share, rate)| (share, (LONE_SHARE * rate as f64).max(MIN_CLIENT_RATE));
+            |(share, rate)| (share, (HOP_FRACTION * rate as f64).max(MIN_CLIENT_RATE));
         Self {
             shares: hops.into_iter().map(compute_limit).collect(),
             allowance: TokenBucket::new(max_rate, max_rate * BURST_SECONDS, now),
             bytes: RateMeter::new(TIME_CONSTANT, now),
             idle_allowance: TokenBucket::new(MAX_IDLE_BYTES_PER_SECOND, MAX_IDLE_BYTES, now),
             active_since: None,
-            demoted_until: None,
+            excess_until: None,
+            marked_at: None,
         }
     }
 
-    /// Counts low-rate cells of `wire_bytes`. Returns whether the circuit must be demoted now.
-    pub fn record_cells(&mut self, wire_bytes: usize, now: Instant) -> bool {
+    /// Counts low-rate cells of `wire_bytes`.
+    pub fn record_cells(&mut self, wire_bytes: usize, now: Instant) {
         self.record_activity(wire_bytes, now);
         if (self.active_since).is_none_or(|time| now < time + UNCOUNTED_DURATION)
             || !self.allowance.try_charge_tokens(wire_bytes as f64, now)
         {
-            return false;
+            return;
         }
         self.bytes.record_amount(wire_bytes as f64, now);
         let rate = self.bytes.get_rate(now);
-        // As at a guard, recent bytes change class with the circuit, or all would be demoted together.
+        // As at a guard, recent bytes change class with the circuit, or all would be marked together.
         let recent_bytes = rate * TIME_CONSTANT.as_secs_f64();
-        let new_bytes = match self.demoted_until {
-            Some(time) if now < time => return false,
+        let new_bytes = match self.excess_until {
+            Some(time) if now < time => return,
             Some(_) => recent_bytes,
             None => wire_bytes as f64,
         };
-        let mut must_demote = false;
+        let mut is_excess = false;
         for (share, max_rate) in &self.shares {
             let mut load = share.0.lock();
             load.record_bytes(new_bytes, rate, now);
-            must_demote |= load.check_share(rate, *max_rate, now);
+            is_excess |= load.check_share(rate, *max_rate, now);
         }
-        for (share, _) in self.shares.iter().filter(|_| must_demote) {
+        for (share, _) in self.shares.iter().filter(|_| is_excess) {
             share.0.lock().record_bytes(-recent_bytes, rate, now);
         }
-        self.demoted_until = must_demote.then(|| now + DEMOTION_DURATION);
-        must_demote
+        self.excess_until = is_excess.then(|| now + DEMOTION_DURATION);
     }
 
-    /// Returns whether the hops must keep the circuit demoted. That lasts until its next cells find room in
-    /// the shares: an exit sends a whole burst before a new demotion could reach it.
-    pub fn is_demoted(&self, now: Instant) -> bool {
-        self.demoted_until.is_some() && !self.is_idle(now)
+    /// Returns whether the hops must be told now that this is an excess circuit.
+    pub fn take_due_mark(&mut self, now: Instant) -> bool {
+        let is_due = self.is_excess(now)
+            && (self.marked_at).is_none_or(|time| now >= time + DEMOTION_DURATION / 2);
+        if is_due {
+            self.marked_at = Some(now);
+        }
+        is_due
+    }
+
+    /// That lasts until the circuit's next cells find room in the shares: an exit sends a whole burst
+    /// before a new mark could reach it.
+    fn is_excess(&self, now: Instant) -> bool {
+        self.excess_until.is_some() && !self.is_idle(now)
     }
 
     fn record_activity(&mut self, wire_bytes: usize, now: Instant) {
         if self.is_idle(now) {
-            (self.active_since, self.demoted_until) = (None, None);
+            (self.active_since, self.excess_until) = (None, None);
         }
         self.idle_allowance.charge_tokens(wire_bytes as f64, now);
         if self.idle_allowance.get_tokens(now) < 0.0 {
@@ -138,41 +148,43 @@ mod tests {
 
     use super::*;
 
-    const HOP_RATE: u64 = 1_250_000;
+    const HOP_RATE: u64 = 6_500_000;
+    /// A client's share is a tenth of `HOP_RATE`.
+    const PERCENT_RANGE: std::ops::Range<f64> = 7.7..12.5;
     const INTERVAL: Duration = Duration::from_millis(125);
 
     /// Each circuit carries its element of `byte_counts` per [`INTERVAL`]. Returns the highest rate of
-    /// those that are not demoted after the first 5 s, and which ones were ever demoted.
+    /// those that are not excess after the first 5 s, and which ones ever were.
     fn simulate_circuits(byte_counts: &[usize], interval_count: u32) -> (f64, Vec<bool>) {
         let start_time = Instant::now();
         let share = HopShare::new(start_time);
         let create_load = |_| CircuitLoad::new([(share.clone(), HOP_RATE)], start_time);
         let mut loads = Vec::from_iter(byte_counts.iter().map(create_load));
-        let (mut max_bytes, mut was_demoted) = (0, vec![false; loads.len()]);
+        let (mut max_bytes, mut was_excess) = (0, vec![false; loads.len()]);
         for interval_index in 0..interval_count {
             let mut prioritized_bytes = 0;
             for (index, (load, &byte_count)) in loads.iter_mut().zip(byte_counts).enumerate() {
                 let offset = f64::from(interval_index) + index as f64 / byte_counts.len() as f64;
-                was_demoted[index] |=
-                    load.record_cells(byte_count, start_time + INTERVAL.mul_f64(offset));
-                prioritized_bytes += usize::from(load.demoted_until.is_none()) * byte_count;
+                load.record_cells(byte_count, start_time + INTERVAL.mul_f64(offset));
+                was_excess[index] |= load.excess_until.is_some();
+                prioritized_bytes += usize::from(load.excess_until.is_none()) * byte_count;
             }
             max_bytes = max_bytes.max(usize::from(interval_index >= 40) * prioritized_bytes);
         }
-        (max_bytes as f64 / INTERVAL.as_secs_f64(), was_demoted)
+        (max_bytes as f64 / INTERVAL.as_secs_f64(), was_excess)
     }
 
     #[test]
     fn busy_circuits_stay_below_the_limit_of_a_hop_and_a_chat_keeps_its_priority() {
         for circuit_count in [30, 40, 200] {
             let byte_counts = [vec![5000; circuit_count], vec![700]].concat();
-            let (rate, was_demoted) = simulate_circuits(&byte_counts, 400);
+            let (rate, was_excess) = simulate_circuits(&byte_counts, 400);
             let percent = 100.0 * rate / HOP_RATE as f64;
             assert!(
-                (40.0..65.0).contains(&percent),
+                PERCENT_RANGE.contains(&percent),
                 "{percent}% with {circuit_count}"
             );
-            assert!(!was_demoted[circuit_count]);
+            assert!(!was_excess[circuit_count]);
         }
     }
 
@@ -190,13 +202,13 @@ mod tests {
                 let mut prioritized_bytes = 0;
                 for (index, load) in (0..).zip(&mut loads) {
                     let now = start_time + period * round_index + period * index / session_count;
-                    prioritized_bytes += usize::from(!load.is_demoted(now)) * reply_bytes;
+                    prioritized_bytes += usize::from(!load.is_excess(now)) * reply_bytes;
                     load.record_cells(reply_bytes, now);
                 }
                 let percent =
                     100.0 * prioritized_bytes as f64 / period.as_secs_f64() / HOP_RATE as f64;
                 assert!(
-                    round_index < 4 || (40.0..65.0).contains(&percent),
+                    round_index < 4 || PERCENT_RANGE.contains(&percent),
                     "{percent}% in round {round_index} of {session_count} sessions"
                 );
             }
@@ -208,9 +220,9 @@ mod tests {
         let start_time = Instant::now();
         let mut load = CircuitLoad::new([], start_time);
         load.record_cells(16_000, start_time);
-        load.demoted_until = Some(start_time + DEMOTION_DURATION);
-        let is_demoted = |seconds| load.is_demoted(start_time + Duration::from_secs(seconds));
-        assert_eq!([7, 9].map(is_demoted), [true, false]);
+        load.excess_until = Some(start_time + DEMOTION_DURATION);
+        let is_excess = |seconds| load.is_excess(start_time + Duration::from_secs(seconds));
+        assert_eq!([7, 9].map(is_excess), [true, false]);
     }
 
     #[test]

@@ -77,6 +77,32 @@ fn clients_within_their_shares_are_not_demoted() {
 }
 
 #[test]
+fn hop_without_clients_demotes_excess_flows_only_to_keep_the_low_rate_class_open() {
+    for (flow_count, percent_range) in [(72, 68..80), (92, 72..86)] {
+        let mut uplink = Uplink::new(SchedulerKind::Paced, RATE, 1);
+        (0..flow_count).for_each(|index| uplink.add_flow(index, 0));
+        for round_index in 0..40 {
+            for index in 20..flow_count {
+                (uplink.scheduler).mark_excess_flow(uplink.flows[&index].id, uplink.now);
+            }
+            uplink.low_rate_bytes = 0;
+            uplink.run_for(SECOND / 2, 0..flow_count);
+            let percent = uplink.low_rate_bytes as u64 * 100 / (RATE / 2);
+            assert!(
+                round_index < 6 || percent_range.contains(&percent),
+                "{percent}%"
+            );
+            let is_bulk = |index| {
+                uplink
+                    .scheduler
+                    .is_bulk(uplink.flows[&index].id, uplink.now)
+            };
+            assert!(!(0..20).any(is_bulk));
+        }
+    }
+}
+
+#[test]
 fn chat_of_a_client_beyond_its_share_is_not_demoted() {
     let (mut uplink, _) = connect_clients(1, 0..91);
     for _ in 0..100 {

@@ -215,7 +215,7 @@ impl Circuit {
         self.post_command(CircuitCommand::SetStandby(standby.address));
     }
 
-    /// Demotes a client's circuit whenever it exceeds the shares of `load`.
+    /// Marks a client's circuit as excess whenever it exceeds the shares of `load`.
     pub fn limit_low_rate_load(&self, load: CircuitLoad) {
         self.post_command(CircuitCommand::LimitLowRateLoad(Box::new(load)));
     }

@@ -173,6 +173,9 @@ impl Forwarder {
         }
         if !is_bulk {
             links.record_low_rate_wait(wait, context);
+            if context.scheduler.is_excess(flow, now) {
+                context.statistics.unmetered_excess_bytes += wire_bytes;
+            }
         }
         if must_demote {
             self.demote_circuit(key, links, context);

@@ -247,14 +247,19 @@ impl Sessions {
         let stream = &self.streams[key];
         let flow = stream.connection.as_ref().and_then(Connection::get_flow);
         let flow = flow.expect("the socket is paced");
+        let channel = (stream.attachment.as_ref()).and_then(|to| forwarder.get(to.channel));
         if let Some(wire_bytes) = wire_bytes {
             if urgency == Urgency::Interactive {
                 context.statistics.unmetered_interactive_bytes += wire_bytes;
+                if channel
+                    .is_some_and(|channel| context.scheduler.is_excess(channel.flow, context.now))
+                {
+                    context.statistics.unmetered_excess_bytes += wire_bytes;
+                }
             }
             (context.scheduler).record_low_rate_load(flow, wire_bytes, context.now);
         }
-        if let Some(channel) = (stream.attachment.as_ref()).and_then(|to| forwarder.get(to.channel))
-        {
+        if let Some(channel) = channel {
             context.scheduler.inherit_demotion(flow, channel.flow);
         }
         let backlog = match stream.receiver.get_undelivered_bytes() {

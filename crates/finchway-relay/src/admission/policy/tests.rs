@@ -483,6 +483,17 @@ fn interactive_load_counts_against_a_known_capacity_and_is_momentary_unless_sust
 }
 
 #[test]
+fn a_client_beyond_its_share_of_a_later_hop_is_refused_before_other_users() {
+    for (percent, expected) in [(65, [false; 2]), (80, [true, false]), (95, [true; 2])] {
+        let mut node = create_loaded_node(percent);
+        node.set_interactive_rate(10 * percent * UPLINK_RATE_PER_CIRCUIT);
+        node.load.excess_rate = 200 * UPLINK_RATE_PER_CIRCUIT;
+        let is_refused = |purpose| node.find_circuit_refusal(purpose).is_some();
+        assert_eq!([CircuitPurpose::Excess, Normal].map(is_refused), expected);
+    }
+}
+
+#[test]
 fn saturated_rate_replaces_an_unknown_or_outdated_capacity() {
     for uplink_rate in [None, Some(2_500_000)] {
         let mut node = Node::new();
