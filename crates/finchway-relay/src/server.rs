@@ -11,7 +11,13 @@ mod tasks;
 mod tls_pacer;
 mod uplink_retest;
 
-use std::{collections::VecDeque, net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    net::IpAddr,
+    sync::Arc,
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
 
 use finchway_protocol::{
     frame::CreateRequest,
@@ -143,6 +149,8 @@ pub struct Server {
     descriptors_scarce: Notify,
     stream_sweeps: Throttle,
     tls_pacer: TlsPacer,
+    /// The packets of incoming connections that were refused, or whose handshakes failed.
+    failed_connection_bytes: AtomicU64,
     handover: Handover,
     pending_handshakes: Mutex<VecDeque<PendingHandshake>>,
     drain: Drain,
@@ -164,6 +172,7 @@ impl Server {
             descriptors_scarce: Notify::new(),
             stream_sweeps: Throttle::new(STREAM_SWEEP_INTERVAL),
             tls_pacer: TlsPacer::new(),
+            failed_connection_bytes: AtomicU64::new(0),
             handover: Handover::default(),
             pending_handshakes: Mutex::default(),
             drain: Drain::default(),
@@ -174,6 +183,14 @@ impl Server {
     pub fn reload_limits(&self, settings: &DataPathSettings, max_circuits: Option<usize>) {
         self.data_path.reload_settings(settings);
         self.admission.set_max_circuits(max_circuits);
+    }
+
+    pub fn get_failed_connection_bytes(&self) -> u64 {
+        self.failed_connection_bytes.load(Ordering::Relaxed)
+    }
+
+    fn count_failed_connection(&self, byte_count: u64) {
+        (self.failed_connection_bytes).fetch_add(byte_count, Ordering::Relaxed);
     }
 
     /// Waits until the TLS handshake of a connection from `address` may start.

@@ -116,6 +116,7 @@ impl RelayState {
     pub fn get_traffic_bytes(&self) -> u64 {
         let has_ipv6 = self.settings.read().listen.iter().any(SocketAddr::is_ipv6);
         self.uplink.get_traffic_bytes(has_ipv6)
+            + self.server.get_failed_connection_bytes()
             + self.publisher.get_traffic_bytes()
             + self.exit_host.datagrams.get_traffic_bytes()
     }

@@ -18,10 +18,12 @@ use finchway_transport::{
     listener::{accept_connection, bind_listener},
     monitor_connection::{answer_preamble, hold_connection},
     pending_handshakes::{PendingHandshake, PendingHandshakes, wait_for_client_hello},
+    tcp_info::count_packet_bytes,
     tls::{Accepted, Acceptor, Service, is_protocol_offered, parse_relay_name},
 };
 use itertools::Itertools;
 use rustix::net::sockopt::set_tcp_quickack;
+use scopeguard::ScopeGuard;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{Mutex, OwnedSemaphorePermit, Semaphore},
@@ -251,6 +253,7 @@ fn reject_connection(server: &Server, socket: TcpStream, reason: RefusalReason) 
     server
         .tls_pacer
         .charge_refusal(server.data_path.get_uplink());
+    server.count_failed_connection(count_packet_bytes(&socket));
     refuse_connection(socket, reason);
     server.data_path.count_refusal(reason);
 }
@@ -282,7 +285,10 @@ impl Handshaker {
                 reject_connection(server, socket, RefusalReason::ConnectionRate);
                 return drop(leases);
             }
-            _ => return drop((socket, leases)),
+            _ => {
+                server.count_failed_connection(count_packet_bytes(&socket));
+                return drop((socket, leases));
+            }
         }
         let accept = async {
             let tls = pin!(self.accept_tls(server, socket, address));
@@ -389,14 +395,17 @@ impl Handshaker {
         let mut handshake = Box::pin(self.acceptor.accept(socket));
         // The whole ClientHello has arrived, so the first poll writes the reply.
         let progress = poll_fn(|context| Poll::Ready(handshake.as_mut().poll(context))).await;
+        // An eviction or a timeout drops this future.
+        let failure = scopeguard::guard(count_packet_bytes(&socket_copy), |byte_count| {
+            server.count_failed_connection(byte_count)
+        });
         charge_incoming_handshake(server.data_path.get_uplink(), socket_copy)?;
-        match progress {
-            Poll::Ready(result) => result,
-            Poll::Pending => slot
-                .run_handshake(handshake)
-                .await
-                .ok_or(ErrorKind::TimedOut)?,
-        }
+        let connection = match progress {
+            Poll::Ready(result) => result?,
+            Poll::Pending => (slot.run_handshake(handshake).await).ok_or(ErrorKind::TimedOut)??,
+        };
+        ScopeGuard::into_inner(failure);
+        Ok(connection)
     }
 }
 

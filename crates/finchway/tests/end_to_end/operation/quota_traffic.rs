@@ -1,5 +1,7 @@
 //! `monthly_quota` counts the headers of small packets, and directory connections.
 
+use std::io::{Read, Write};
+
 use finchway_testnet::up::ManifestEntry;
 
 use crate::support::*;
@@ -30,6 +32,33 @@ fn small_messages_are_counted_with_their_headers() {
     // The middle receives and sends each echo twice, in a segment with 52 bytes of headers.
     wait_until("the quota has counted the headers", || {
         fetch_overhead_bytes(middle) > initial_bytes + ECHO_COUNT * 4 * 52
+    });
+}
+
+#[test]
+fn failed_handshakes_are_counted() {
+    const CONNECTION_COUNT: u64 = 500;
+    const RECORD_BYTES: u16 = 4000;
+
+    let testnet = Testnet::start_minimal();
+    let middle = testnet.get_node("middle0");
+    reload_config(middle, "monthly_quota = '1 GB'", 0);
+    kill_node(testnet.get_node("authority0"));
+    let initial_bytes = fetch_overhead_bytes(middle);
+    let record = [
+        &[22, 3, 1][..],
+        &RECORD_BYTES.to_be_bytes(),
+        &[0; RECORD_BYTES as usize],
+    ]
+    .concat();
+    for _ in 0..CONNECTION_COUNT {
+        let mut socket = std::net::TcpStream::connect(middle.address.unwrap()).unwrap();
+        socket.write_all(&record).unwrap();
+        _ = socket.read_to_end(&mut Vec::new());
+    }
+    // The count of heartbeats rises by itself, but not by so much within the wait's timeout.
+    wait_until("the quota has counted the handshakes", || {
+        fetch_overhead_bytes(middle) > initial_bytes + CONNECTION_COUNT * u64::from(RECORD_BYTES)
     });
 }
 
