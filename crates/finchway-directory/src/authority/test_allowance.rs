@@ -26,6 +26,8 @@ const HOST_INTERVAL: Duration = Duration::from_hours(24);
 /// A test a minute, or 100 at once. Abuse thus costs at most 8.5 Mbit/s in the long run.
 const CONNECTIONS_PER_SECOND: f64 = FIRST_TEST_CONNECTION_COUNT as f64 / 60.0;
 const MAX_CONNECTION_BURST: f64 = FIRST_TEST_CONNECTION_COUNT as f64 * 100.0;
+/// Only a host's first test of the day may take these, so using up the allowance takes a host for each test.
+const RESERVED_CONNECTION_COUNT: f64 = MAX_CONNECTION_BURST / 2.0;
 
 pub struct TestAllowance {
     /// All its relays may share one host, and its tests are limited only in how many overlap.
@@ -83,13 +85,17 @@ impl TestAllowance {
         if now - self.interval_started_at >= HOST_INTERVAL {
             (self.host_counts, self.interval_started_at) = (HashMap::new(), now);
         }
-        if !self.testing_network && self.host_counts.get(&host) >= Some(&MAX_HOST_CONNECTION_COUNT)
-        {
+        let host_count = self.host_counts.get(&host).copied().unwrap_or(0);
+        if !self.testing_network && host_count >= MAX_HOST_CONNECTION_COUNT {
             return Err(io::Error::other(format!(
                 "{host} has used its {MAX_HOST_CONNECTION_COUNT} test connections of this day"
             )));
         }
-        if !self.connections.try_charge_tokens(1.0, now.into_std()) {
+        let is_repeated = !self.testing_network && host_count >= FIRST_TEST_CONNECTION_COUNT;
+        let reserved_count = f64::from(is_repeated) * RESERVED_CONNECTION_COUNT;
+        if self.connections.get_tokens(now.into_std()) < reserved_count
+            || !self.connections.try_charge_tokens(1.0, now.into_std())
+        {
             return Err(io::Error::other("too many relays are testing their lines"));
         }
         *self.host_counts.entry(host).or_default() += 1;
@@ -134,7 +140,12 @@ mod tests {
                 .count()
         };
         let counts = [0, 0, 1, 2, 3, 4, 5, 6, 7].map(&mut count_grants);
-        assert_eq!(counts, [64, 0, 64, 64, 64, 64, 64, 16, 0]);
+        assert_eq!(counts, [64, 0, 64, 64, 9, 4, 4, 4, 4]);
+        let first_test_counts = (8..100).map(&mut count_grants);
+        assert_eq!(
+            first_test_counts.sum::<usize>(),
+            400 - counts.iter().sum::<usize>()
+        );
         tokio::time::sleep(HOST_INTERVAL).await;
         assert_eq!(count_grants(0), 64);
     }
