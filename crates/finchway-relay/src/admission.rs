@@ -476,6 +476,7 @@ impl Admission {
             }),
             is_tested: state.line_rates.is_some(),
             downlink_rate: state.line_rates.map_or(0, |rates| rates.downlink.rate),
+            measured_downlink_rate: self.data_path.get_downlink().get_measured_rate(),
             max_circuits: state.max_circuits,
             max_descriptors: self.max_descriptors,
             max_queue_memory: load.max_queue_memory,

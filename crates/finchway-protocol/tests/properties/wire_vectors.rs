@@ -335,7 +335,7 @@ fn reasons_and_purposes_keep_their_codes() {
     }
     assert_eq!(
         join_codes::<CircuitPurpose>(u8::from),
-        "0:Normal 1:Resume 2:Standby 3:Detour 4:Service 5:Listener"
+        "0:Normal 1:Resume 2:Standby 3:Detour 4:Service 5:Listener 6:Excess"
     );
     assert_eq!(
         join_codes::<RefusalReason>(u8::from),

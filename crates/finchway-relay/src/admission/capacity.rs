@@ -79,6 +79,8 @@ pub struct Capacity {
     pub is_tested: bool,
     /// What the downlink has carried in tests or under load, or zero.
     pub downlink_rate: u64,
+    /// The limit on input, once the downlink has held a queue.
+    pub measured_downlink_rate: Option<u64>,
     pub max_circuits: Option<usize>,
     pub max_descriptors: usize,
     pub max_queue_memory: u64,

@@ -46,7 +46,7 @@ pub struct Usage {
     pub starting_circuits: PoolUsage,
     /// Those that clients of a guard have started although [`policy::has_start_share`].
     pub excess_start_count: usize,
-    /// The low-rate load when the first of them started, or zero.
+    /// The low-rate load when the first of them started, or else the present one.
     pub rate_before_starts: u64,
     /// The starts of the `START_DURATION` before that.
     pub previous_start_count: usize,
@@ -69,6 +69,8 @@ pub struct Usage {
     pub had_recent_overload: bool,
     /// For how long new users have arrived faster than their circuits may start.
     pub burst_duration: Duration,
+    /// The time since its first refusal.
+    pub burst_age: Duration,
     /// That burst is too long or too large to be served by waiting.
     pub is_crowd: bool,
     /// Bytes per second of bulk. In a burst, which displaces bulk, it is the rate at its start.
@@ -134,6 +136,8 @@ pub struct Ledger {
     excess_starts: Pool,
     /// Earliest first.
     starts: VecDeque<Start>,
+    /// The least time between the expiries of two of `starts`, by the latest limit on them.
+    start_spacing: Duration,
     /// When the leases that expired within `START_DURATION` did so, earliest first.
     previous_start_times: VecDeque<Instant>,
     /// Earliest first.
@@ -147,8 +151,18 @@ impl Ledger {
     /// Without a `requester`, only the totals limit a request.
     pub fn get_usage(&mut self, load: Load, requester: Option<Holder>, now: Instant) -> Usage {
         self.release_expired_slots(now);
-        while let Some(start) = self.starts.pop_front_if(|start| start.expires_at <= now) {
-            self.previous_start_times.push_back(start.expires_at);
+        while let Some(start) = self.starts.front() {
+            // Leases that expired together would let the next circuits start together too.
+            let spaced_time =
+                (self.previous_start_times.back()).map(|time| *time + self.start_spacing);
+            let expiry = spaced_time
+                .unwrap_or(start.expires_at)
+                .max(start.expires_at);
+            if expiry > now {
+                break;
+            }
+            self.starts.pop_front();
+            self.previous_start_times.push_back(expiry);
         }
         let is_expired = |time: &mut Instant| now - *time >= START_DURATION;
         while self.previous_start_times.pop_front_if(is_expired).is_some() {}
@@ -160,7 +174,7 @@ impl Ledger {
             rate_before_starts: self
                 .starts
                 .front()
-                .map_or(0, |start| start.interactive_rate),
+                .map_or(load.interactive_rate, |start| start.interactive_rate),
             previous_start_count: self.previous_start_times.len(),
             circuits: self.circuits.get_usage(requester),
             handshakes: self.handshakes.get_usage(requester),
@@ -176,6 +190,7 @@ impl Ledger {
             had_recent_overload: Some(now) < self.overload_hold_until,
             burst_duration: (self.get_burst(now))
                 .map_or(Duration::ZERO, |burst| burst.get_duration()),
+            burst_age: (self.get_burst(now)).map_or(Duration::ZERO, |burst| now - burst.started_at),
             is_crowd: self.get_burst(now).is_some_and(|burst| burst.is_crowd()),
             bulk_rate: self.get_burst(now).map_or(
                 load.relayed_rate
@@ -208,13 +223,17 @@ impl Ledger {
                 self.move_priority_until = Some(now + MOVE_PRIORITY_DURATION);
             }
             Ok(()) if class.get_paced_role().is_some() => {
+                // The refusals of requests that are admitted later are no sign of a crowd.
+                if let Some(burst) = self.burst.as_mut().filter(|burst| !burst.is_crowd()) {
+                    burst.remaining_count =
+                        (burst.remaining_count + 1).min(capacity.compute_known_flow_count());
+                }
                 let lease = (self.starting_circuits).create_lease(usage.requester, UNIT_WEIGHT);
-                // Leases that expired together would let the next circuits start together too.
-                let max_count = policy::compute_start_limit(capacity, usage).unwrap_or(usize::MAX);
-                let spacing = START_DURATION.div_f64(max_count as f64);
-                let spaced_expiry = self.starts.back().map(|start| start.expires_at + spacing);
+                let max_count =
+                    policy::compute_start_limit(capacity, usage, class).unwrap_or(usize::MAX);
+                self.start_spacing = START_DURATION.div_f64(max_count as f64);
                 self.starts.push_back(Start {
-                    expires_at: spaced_expiry.unwrap_or(now).max(now + START_DURATION),
+                    expires_at: now + START_DURATION,
                     interactive_rate: usage.load.interactive_rate,
                     _lease: lease,
                     _excess_lease: policy::has_start_share(usage, class, max_count)

@@ -43,9 +43,18 @@ pub const START_BYTES: u64 = 10_000;
 /// chats that did not fit added 170 to 220 ms to admitted ones, instead of 50 to 80.
 const ASSUMED_SESSION_RATE: u64 = 5000;
 /// On a full line, the circuits that are starting may exceed those of the previous second by this share of
-/// the capacity, because bulk yields only after a round trip or more. The share is divided by the cube of
-/// the line's use, so a node that is mostly idle admits any burst.
+/// the capacity, because bulk yields only after a round trip or more.
 const START_INCREASE_SHARE: f64 = 0.02;
+/// An idle downlink takes this much more. Without a bound, a crowd overflowed its FIFO, and added seconds
+/// to admitted chat. With 0.3, 40 downloads at 10 Mbit/s met refusals.
+const IDLE_START_SHARE: f64 = 0.6;
+/// A crowd meets its guards first. With 0.6 there, admitted chat gained 0.4 to 0.6 s instead of 0.1.
+const IDLE_GUARD_START_SHARE: f64 = 0.3;
+/// While a burst that fits waits, this share of the capacity starts evenly in each second, and the
+/// reservations of those starts displace bulk. With 0.8, admitted chat gained 50 to 100 ms.
+const RAMP_SHARE: f64 = 0.35;
+/// The size of a crowd shows within about this time.
+const RAMP_DELAY: Duration = Duration::from_millis(200);
 /// A page that opens this many circuits waits at no node.
 const MIN_STARTING_COUNT: usize = 6;
 /// A client's share of a guard's starts. With a single start as the share, 40 clients with 21 requests each
@@ -377,22 +386,45 @@ fn decide_readmission(capacity: &Capacity, usage: &Usage, role: HopRole) -> Resu
 
 /// Returns how many new users' circuits may start within `START_DURATION`, if the node knows its rate.
 /// Bulk has already yielded to the previous ones, so only the increase is limited.
-pub fn compute_start_limit(capacity: &Capacity, usage: &Usage) -> Option<usize> {
+pub fn compute_start_limit(
+    capacity: &Capacity,
+    usage: &Usage,
+    class: RequestClass,
+) -> Option<usize> {
     let uplink_rate = capacity.get_known_rate()?;
-    // On the uplink, the first cells of new circuits wait behind admitted low-rate traffic, and ahead of
-    // bulk. So while those circuits fit, only the downlink's FIFO needs the pace.
-    let line_rate = match !usage.is_crowd && has_room_for_start(usage, uplink_rate) {
-        true => uplink_rate.max(capacity.downlink_rate),
-        false => uplink_rate,
+    let compute_utilization = |low_rate: u64, rate: u64| {
+        (usage.load.relayed_rate.max(low_rate) as f64 / rate as f64).min(1.0)
     };
-    let used_rate = usage.load.relayed_rate.max(usage.load.interactive_rate);
-    let utilization = used_rate as f64 / line_rate as f64;
-    let share = match usage.is_crowd {
-        true => START_INCREASE_SHARE,
-        false => START_INCREASE_SHARE / utilization.min(1.0).powi(3),
+    let to_count =
+        |rate: u64, share: f64| ((rate / UPLINK_RATE_PER_CIRCUIT) as f64 * share) as usize;
+    let add_increase =
+        |rate, share| to_count(rate, share).saturating_add(usage.previous_start_count);
+
+    // No scheduler orders the downlink's FIFO.
+    let downlink_rate = uplink_rate.max(capacity.downlink_rate);
+    let free_share = 1.0 - compute_utilization(usage.rate_before_starts, downlink_rate);
+    let idle_share = match class.get_paced_role() {
+        Some(HopRole::Guard) => IDLE_GUARD_START_SHARE,
+        _ => IDLE_START_SHARE,
     };
-    let increase = ((line_rate / UPLINK_RATE_PER_CIRCUIT) as f64 * share) as usize;
-    Some(MIN_STARTING_COUNT.max(increase.saturating_add(usage.previous_start_count)))
+    let share = START_INCREASE_SHARE + idle_share * free_share.powi(3);
+    let downlink_count = add_increase(downlink_rate, share);
+    let count = if usage.is_crowd {
+        add_increase(uplink_rate, START_INCREASE_SHARE)
+    } else if has_room_for_start(usage, uplink_rate) {
+        // On the uplink, the first cells of new circuits wait behind admitted low-rate traffic, and ahead of bulk.
+        let ramp_duration = usage
+            .burst_age
+            .saturating_sub(RAMP_DELAY)
+            .min(START_DURATION);
+        let ramp_share = RAMP_SHARE * ramp_duration.div_duration_f64(START_DURATION);
+        downlink_count.max(to_count(downlink_rate, share + ramp_share))
+    } else {
+        let share = START_INCREASE_SHARE
+            / compute_utilization(usage.load.interactive_rate, uplink_rate).powi(3);
+        downlink_count.min(add_increase(uplink_rate, share))
+    };
+    Some(count.max(MIN_STARTING_COUNT))
 }
 
 /// Returns whether the low-rate load stays within its limit on an uplink of `rate`, together with the
@@ -408,7 +440,7 @@ fn check_pace(capacity: &Capacity, usage: &Usage, class: RequestClass) -> Result
     let (Some(_), Some(rate), Some(max_count)) = (
         class.get_paced_role(),
         capacity.get_known_rate(),
-        compute_start_limit(capacity, usage),
+        compute_start_limit(capacity, usage, class),
     ) else {
         return Ok(());
     };
@@ -449,9 +481,11 @@ pub fn has_start_share(usage: &Usage, class: RequestClass, max_count: usize) -> 
 fn select_pace_reason(capacity: &Capacity, usage: &Usage, rate: u64) -> RefusalReason {
     // This reason starts a test, which may show that the line is much faster than its lower bound.
     // Bulk raises that bound by itself, and the test's padding would only displace it.
+    // A downlink that is full at about the bound could carry no more users.
     if capacity.uplink_rate.is_none()
         && usage.burst_duration < MAX_BURST_DURATION
         && usage.bulk_rate < rate / 4
+        && (capacity.measured_downlink_rate).is_none_or(|limit| limit > rate + rate / 2)
     {
         RefusalReason::UplinkTest
     } else if usage.is_crowd {

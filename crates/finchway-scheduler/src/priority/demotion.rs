@@ -150,7 +150,12 @@ impl<T: Copy> Scheduler<T> {
                 load.record_bytes(wire_bytes as f64, flow_rate, now);
                 load.check_share(flow_rate, max_rate, now)
             }
-            None => time < flow.excess_until && total_rate > MAX_EXCESS_FRACTION * self.total_rate,
+            None => {
+                // Clients that offer far more than the limit leave bulk as much as they would at a guard.
+                let max_rate = MAX_EXCESS_FRACTION * self.total_rate - self.low_rates.demoted / 2.0;
+                time < flow.excess_until
+                    && total_rate > max_rate.max(SHARED_FRACTION * self.total_rate)
+            }
         };
         self.transfer_recent_bytes(id, must_demote, now);
         must_demote

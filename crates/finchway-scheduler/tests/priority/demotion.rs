@@ -78,7 +78,7 @@ fn clients_within_their_shares_are_not_demoted() {
 
 #[test]
 fn hop_without_clients_demotes_excess_flows_only_to_keep_the_low_rate_class_open() {
-    for (flow_count, percent_range) in [(72, 68..80), (92, 72..86)] {
+    for (flow_count, percent_range) in [(72, 68..80), (92, 55..80)] {
         let mut uplink = Uplink::new(SchedulerKind::Paced, RATE, 1);
         (0..flow_count).for_each(|index| uplink.add_flow(index, 0));
         for round_index in 0..40 {

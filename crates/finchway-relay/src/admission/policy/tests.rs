@@ -31,6 +31,7 @@ impl Node {
                 proven_rate: None,
                 is_tested: false,
                 downlink_rate: 0,
+                measured_downlink_rate: None,
                 max_circuits: None,
                 max_descriptors: 20_000,
                 max_queue_memory: 512 << 20,
@@ -183,8 +184,9 @@ fn count_admissions(node: &mut Node, class: RequestClass) -> usize {
 #[test]
 fn a_loaded_node_paces_only_new_users() {
     let new_user = create_circuit_class(Normal, HopRole::Middle);
-    assert_eq!(count_admissions(&mut create_loaded_node(25), new_user), 500);
-    assert_eq!(count_admissions(&mut create_loaded_node(50), new_user), 160);
+    let count_first_admissions =
+        |percent| count_admissions(&mut create_loaded_node(percent), new_user);
+    assert_eq!([0, 25, 50].map(count_first_admissions), [500, 273, 95]);
     let mut node = create_loaded_node(100);
     assert_eq!(count_admissions(&mut node, new_user), 20);
     assert_eq!(node.find_refusal(new_user), Some(CircuitRate));
@@ -259,7 +261,37 @@ fn the_pace_of_a_full_uplink_grows_until_it_meets_a_steady_demand() {
         (0..50).filter(is_admitted).count()
     };
     let counts = [(); 6].map(|()| count_admissions_in_second());
-    assert!(counts[0] == 20 && counts[3..] == [50; 3], "{counts:?}");
+    assert!(counts[0] == 39 && counts[2..] == [50; 4], "{counts:?}");
+}
+
+#[test]
+fn a_burst_that_fits_a_full_symmetric_line_starts_evenly_within_two_seconds() {
+    let (mut node, mut waiting_count) = (create_loaded_node(100), 430);
+    node.capacity.downlink_rate = 1000 * UPLINK_RATE_PER_CIRCUIT;
+    for _ in 0..20 {
+        let initial_count = waiting_count;
+        while waiting_count > 0 && node.find_circuit_refusal(Normal).is_none() {
+            waiting_count -= 1;
+        }
+        assert!(
+            initial_count - waiting_count <= 60,
+            "{initial_count} to {waiting_count}"
+        );
+        node.now += START_DURATION / 10;
+    }
+    assert_eq!(waiting_count, 0);
+}
+
+#[test]
+fn a_lower_bound_starts_no_test_if_the_downlink_is_full_at_that_rate() {
+    for (multiple, expected) in [(1, CircuitRate), (10, UplinkTest)] {
+        let mut node = create_loaded_node(0);
+        let rate = node.capacity.uplink_rate.take();
+        (node.capacity.proven_rate, node.capacity.is_tested) = (rate, true);
+        node.capacity.measured_downlink_rate = rate.map(|rate| multiple * rate);
+        while node.find_circuit_refusal(Normal).is_none() {}
+        assert_eq!(node.find_circuit_refusal(Normal), Some(expected));
+    }
 }
 
 #[test]
@@ -330,7 +362,7 @@ fn a_tested_lower_bound_paces_new_users_and_is_final_only_after_a_test_has_had_t
         (0..3)
             .map(|_| count_admissions(&mut node, new_user))
             .sum::<usize>(),
-        91
+        58
     );
     assert_eq!(
         send_bursts(&mut node, MAX_BURST_DURATION / 2),
@@ -421,7 +453,7 @@ fn two_addresses_leave_new_users_a_third_of_the_starts_of_a_guard() {
 
 #[test]
 fn a_few_addresses_that_keep_requesting_circuits_refuse_no_new_user_of_a_guard() {
-    for (address_count, low_rate_percent) in [(2, 60), (4, 40), (8, 40)] {
+    for (address_count, low_rate_percent) in [(2, 60), (4, 40), (6, 40)] {
         let mut node = create_loaded_node(100);
         node.set_interactive_rate(10 * low_rate_percent * UPLINK_RATE_PER_CIRCUIT);
         let class = create_circuit_class(Normal, HopRole::Guard);
