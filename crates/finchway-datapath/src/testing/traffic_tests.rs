@@ -440,6 +440,28 @@ fn low_rate_load_includes_headers_and_an_exits_writes_to_servers() {
     assert!(peak_rate > 8000, "{peak_rate}");
 }
 
+#[test]
+fn backlog_for_a_server_stays_bulk_after_a_low_rate_cell() {
+    const BACKLOG_BYTES: usize = 100_000;
+
+    let mut case = Case::new(&mut Choices(&[]));
+    (case.client).open_stream(&mut case.network, EXIT, (1 << 20, 1));
+    get_application(&mut case).write_limit = 0;
+    run_rounds(&mut case, 500);
+    case.network.servers[0].1.is_reading = false;
+    for byte_count in [BACKLOG_BYTES, 1] {
+        get_application(&mut case).write_limit += byte_count;
+        run_rounds(&mut case, 3000);
+    }
+    case.network.servers[0].1.is_reading = true;
+    let peak_rate = (0..1000).fold(0, |peak_rate, _| {
+        run_rounds(&mut case, 1);
+        peak_rate.max(case.network.nodes[EXIT].shared.get_load().interactive_rate)
+    });
+    assert_eq!(case.network.servers[0].1.read_bytes, BACKLOG_BYTES + 1);
+    assert!(peak_rate < 8000, "{peak_rate}");
+}
+
 /// Returns a case whose guard forwards 3 kB/s, once its first `stream_count` streams are open and silent.
 fn open_uploads_behind_slow_guard(stream_count: usize, byte_count: usize) -> Case {
     let mut case = Case::new(&mut Choices(&[]));

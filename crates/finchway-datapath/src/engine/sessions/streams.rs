@@ -319,9 +319,10 @@ impl Sessions {
             if let Some(connection) = &stream.connection
                 && let Some(flow) = connection.get_flow()
             {
-                // A client drops the datagrams beyond their window, so only a queue here shows that backlog.
+                // The last cells of an upload declare no backlog, and a client drops the datagrams beyond
+                // their window. Only the queue here shows either backlog.
                 let source = match demand {
-                    Demand::Low if connection.io.as_datagram_io().is_some() => Source::Local,
+                    Demand::Low => Source::Local,
                     demand => Source::Declared(demand),
                 };
                 (context.scheduler).record_arrival(flow, byte_count, source, context.now);

@@ -362,7 +362,7 @@ fn a_tested_lower_bound_paces_new_users_and_is_final_only_after_a_test_has_had_t
         (0..3)
             .map(|_| count_admissions(&mut node, new_user))
             .sum::<usize>(),
-        58
+        148
     );
     assert_eq!(
         send_bursts(&mut node, MAX_BURST_DURATION / 2),
