@@ -47,6 +47,9 @@ pub trait Uplink: Send + Sync {
     /// Makes the data path leave room for the replies of such a test.
     fn charge_test_bytes(&self, _sent_bytes: u64) {}
 
+    /// Makes it leave a further `rate` unused for a moment, into which the test can grow.
+    fn reserve_test_rate(&self, _rate: u64) {}
+
     /// Takes a rate that such a test has had in both directions.
     fn record_tested_rate(&self, _rate: u64) {}
 }

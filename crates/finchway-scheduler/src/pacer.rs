@@ -30,6 +30,9 @@ const MIN_LIMITED_DURATION: Duration = Duration::from_millis(10);
 const URGENT_SHARE: f64 = 0.9;
 const ESTIMATE_WINDOW: Duration = Duration::from_secs(1);
 
+/// A reservation ends by itself, unless it is renewed within this time.
+const RESERVATION_TIMEOUT: Duration = Duration::from_millis(200);
+
 /// Counts bytes as the line does, with packet headers. Rates are in bytes per second.
 #[derive(Debug)]
 pub struct Pacer {
@@ -41,6 +44,8 @@ pub struct Pacer {
     /// Unpaced traffic that later writes still have to pay for.
     deferred_bytes: f64,
     charged_bytes: u64,
+    /// A rate that is kept unused, and its deadline.
+    reservation: Option<(u64, Instant)>,
     /// When a token last went unused, other than through a late wake-up.
     idle_at: Instant,
     has_waiting_write: bool,
@@ -56,13 +61,23 @@ impl Pacer {
             overdraft_bytes: MAX_OVERDRAFT_BYTES,
             deferred_bytes: 0.0,
             charged_bytes: 0,
+            reservation: None,
             idle_at: now,
             resumed_at: now,
             has_waiting_write: false,
         }
     }
 
-    pub fn set_rate(&mut self, rate: u64, now: Instant) {
+    /// Leaves `rate` unused from the next [`Self::set_rate`] on, but at most half of the line.
+    pub fn reserve_rate(&mut self, rate: u64, now: Instant) {
+        self.reservation = Some((rate, now + RESERVATION_TIMEOUT));
+    }
+
+    pub fn set_rate(&mut self, mut rate: u64, now: Instant) {
+        self.reservation.take_if(|(_, deadline)| now >= *deadline);
+        if let Some((reserved_rate, _)) = self.reservation {
+            rate -= reserved_rate.min(rate / 2);
+        }
         self.bucket
             .set_rate(rate as f64, compute_depth(rate as f64), now);
     }
@@ -201,6 +216,21 @@ mod tests {
             written_bytes += 500;
         }
         written_bytes
+    }
+
+    #[test]
+    fn reservation_takes_at_most_half_of_the_rate_and_expires() {
+        let now = Instant::now();
+        let mut pacer = Pacer::new(1000, now);
+        for (reserved_rate, delay, expected) in [
+            (300, Duration::ZERO, 700.0),
+            (900, Duration::ZERO, 500.0),
+            (300, RESERVATION_TIMEOUT, 1000.0),
+        ] {
+            pacer.reserve_rate(reserved_rate, now);
+            pacer.set_rate(1000, now + delay);
+            assert_eq!(pacer.bucket.get_rate(), expected);
+        }
     }
 
     #[test]

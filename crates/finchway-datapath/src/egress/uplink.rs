@@ -141,6 +141,11 @@ impl Uplink {
             .charge_unpaced_traffic(byte_count, now);
     }
 
+    /// See [`Pacer::reserve_rate`].
+    pub fn reserve_rate(&self, rate: u64, now: Instant) {
+        self.state.lock().pacer.reserve_rate(rate, now);
+    }
+
     /// See [`RateController::get_foreign_delay`].
     pub(super) fn get_foreign_delay(&self) -> Duration {
         Duration::from_micros(self.foreign_delay_micros.load(Relaxed))

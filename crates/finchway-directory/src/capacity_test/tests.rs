@@ -105,29 +105,3 @@ fn test_of_an_excessive_claim_fills_the_line_with_a_short_queue() {
         );
     }
 }
-
-/// A busy relay's downloads keep such a queue on its downlink, and do not yield to a small window.
-#[test]
-fn test_keeps_its_safe_rate_behind_the_queue_of_other_traffic() {
-    assert_safe_rate_is_kept(25);
-}
-
-/// A known issue. See `journal/bugs/k63-distorted-capacity-tests.md`.
-#[test]
-#[should_panic(expected = "the test keeps only")]
-fn test_keeps_its_safe_rate_behind_a_long_queue_of_other_traffic() {
-    assert_safe_rate_is_kept(40);
-}
-
-fn assert_safe_rate_is_kept(queue_millis: u64) {
-    let (safe_rate, mut now) = (5 * MBIT, Instant::now());
-    let mut window = Window::new(2 * safe_rate, safe_rate);
-    let [idle, loaded] = [20, 20 + queue_millis].map(Duration::from_millis);
-    for round_trip in [idle; 100].into_iter().chain([loaded; 1000]) {
-        let departure = window.record_departure(1500, now);
-        now += round_trip;
-        window.record_reply(departure, now);
-    }
-    let rate = (window.get_size() / loaded.as_secs_f64()) as u64;
-    assert!(rate >= safe_rate / 2, "the test keeps only {rate} bytes/s");
-}

@@ -10,10 +10,6 @@ use super::chunk::SEGMENT_BYTES;
 
 /// The queue that a test builds at a relay with circuits. Their round trips cross it twice, and promise P3 allows 50 ms.
 const TARGET_DELAY: Duration = Duration::from_millis(10);
-/// Below its safe rate, a test of a claim competes as if its round trip were at least this. On a shorter
-/// path, the queue of a busy relay's downloads left a test a fifth of the line. With 40 ms, chat
-/// gained 30 to 57 ms during tests.
-const MIN_SAFE_ROUND_TRIP: Duration = Duration::from_millis(25);
 const MIN_SIZE: f64 = 2.0 * SEGMENT_BYTES as f64;
 /// Bounds the driver's memory. It suffices for 10 Gbit/s over 100 ms.
 const MAX_SIZE: f64 = 128e6;
@@ -90,13 +86,7 @@ impl Window {
         let min_round_trip = round_trip.min(self.min_round_trip.unwrap_or(round_trip));
         self.min_round_trip = Some(min_round_trip);
         self.delivered_bytes += departure.wire_bytes;
-        let mut target = self.compute_target(min_round_trip);
-        // A first test has no limit on its safe rate.
-        if self.safe_rate < self.max_rate
-            && self.size < self.safe_rate * round_trip.min(MIN_SAFE_ROUND_TRIP).as_secs_f64()
-        {
-            target = target.max((min_round_trip + MIN_SAFE_ROUND_TRIP).as_secs_f64());
-        }
+        let target = self.compute_target(min_round_trip);
         let gain = (target / round_trip.as_secs_f64()).min(2.0);
         self.size = (self.size + departure.wire_bytes as f64 * (gain - 1.0))
             .min(self.max_rate * target)

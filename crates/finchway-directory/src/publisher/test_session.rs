@@ -24,6 +24,11 @@ const PROOF_DURATION: Duration = Duration::from_secs(1);
 /// The relay's own traffic is sampled this often. It is *busy* above this fraction of its capacity.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const BUSY_DIVISOR: u64 = 4;
+/// A test yields to the queue of a busy relay's downloads, and so would keep a tenth of the line. Until
+/// it has the first share of its permitted rate, the relay leaves up to the second one unused.
+/// Reserving up to the whole permitted rate gave chat 0.1 to 0.6 s in half of the runs.
+const RESERVATION_TARGET_SHARE: f64 = 0.75;
+const MAX_RESERVED_SHARE: f64 = 0.4;
 /// In bytes per second. A chunk still passes within a second.
 const MIN_RATE: u64 = 16_000;
 
@@ -62,6 +67,9 @@ struct Traffic {
     is_busy: bool,
     /// When the data path had last been sampled, and what it had sent.
     sample: (Instant, u64),
+    /// The bytes of the replies since that sample, and their rate before it.
+    reply_bytes: u64,
+    reply_rate: f64,
     counted_since: Instant,
     /// The bytes since then that have crossed both directions.
     echoed_bytes: u64,
@@ -124,6 +132,8 @@ impl TestSessions {
             max_rate: offer.max_rate,
             is_busy: false,
             sample: (now, self.uplink.get_sent_bytes()),
+            reply_bytes: 0,
+            reply_rate: 0.0,
             counted_since: now,
             echoed_bytes: 0,
         };
@@ -149,6 +159,8 @@ impl Traffic {
         }
         self.sample = (now, uplink.get_sent_bytes());
         let sent_rate = (self.sample.1 - previous_bytes) as f64 / (now - sampled_at).as_secs_f64();
+        self.reply_rate =
+            std::mem::take(&mut self.reply_bytes) as f64 / (now - sampled_at).as_secs_f64();
         self.is_busy |= sent_rate as u64 > uplink.get_capacity() / BUSY_DIVISOR;
         let mut rate = PACING_GAIN * self.max_rate as f64;
         if self.is_busy {
@@ -173,7 +185,12 @@ impl TestMeter for SessionMeter {
         let (traffic, now) = (&mut *self.traffic.lock(), Instant::now());
         if traffic.is_busy {
             self.uplink.charge_test_bytes(reply_bytes);
+            let permitted_rate = traffic.pacer.get_rate();
+            let missing_rate = RESERVATION_TARGET_SHARE * permitted_rate - traffic.reply_rate;
+            (self.uplink)
+                .reserve_test_rate(missing_rate.min(MAX_RESERVED_SHARE * permitted_rate) as u64);
         }
+        traffic.reply_bytes += reply_bytes;
         traffic.echoed_bytes += chunk_bytes.min(reply_bytes);
         let duration = now - traffic.counted_since;
         if duration >= PROOF_DURATION && self.crosses_line {

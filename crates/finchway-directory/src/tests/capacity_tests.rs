@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    sync::atomic::AtomicU64,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -29,7 +30,7 @@ use crate::{
         Connection, MAX_SMALL_MESSAGE_SIZE, Request, Response, encode_message, read_request,
         write_bytes,
     },
-    publisher::test_session::TestSessions,
+    publisher::test_session::{SessionMeter, TestSessions},
     time::Timing,
 };
 
@@ -158,6 +159,7 @@ async fn relay_paces_a_test_and_limits_its_connections_and_repetitions() {
 struct LoadedUplink {
     started_at: Instant,
     traffic_rate: u64,
+    reserved_rate: AtomicU64,
 }
 
 impl Uplink for LoadedUplink {
@@ -180,20 +182,52 @@ impl Uplink for LoadedUplink {
     fn compute_test_rate(&self) -> u64 {
         500_000
     }
+
+    fn reserve_test_rate(&self, rate: u64) {
+        self.reserved_rate.store(rate, Ordering::Relaxed);
+    }
+}
+
+/// Returns the meter of a test that has run for a second.
+async fn start_loaded_test(traffic_rate: u64) -> (SessionMeter, Arc<LoadedUplink>) {
+    let uplink = Arc::new(LoadedUplink {
+        started_at: Instant::now(),
+        traffic_rate,
+        reserved_rate: AtomicU64::new(0),
+    });
+    let mut sessions = TestSessions::new(uplink.clone(), Timing::PUBLIC);
+    let authority = IdentityKey::generate().get_identity();
+    let meter = sessions.grant_test(authority, 10_000_000).unwrap().meter;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    (meter, uplink)
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_relay_leaves_room_for_a_test_until_that_has_most_of_its_rate() {
+    for (traffic_rate, test_rate, expected) in [
+        (900_000, 50_000, 200_000),
+        (900_000, 300_000, 75_000),
+        (900_000, 400_000, 0),
+        (200_000, 50_000, 0),
+    ] {
+        let (mut meter, uplink) = start_loaded_test(traffic_rate).await;
+        for _ in 0..2 {
+            meter.reserve_chunk(test_rate, test_rate);
+            meter.record_reply(test_rate, test_rate);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(
+            uplink.reserved_rate.load(Ordering::Relaxed),
+            expected,
+            "{test_rate}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn test_may_exceed_the_capacity_only_while_the_relay_is_not_busy() {
     for (traffic_rate, expected_seconds) in [(200_000, 0), (300_000, 3)] {
-        let started_at = Instant::now();
-        let uplink = Arc::new(LoadedUplink {
-            started_at,
-            traffic_rate,
-        });
-        let mut sessions = TestSessions::new(uplink, Timing::PUBLIC);
-        let authority = IdentityKey::generate().get_identity();
-        let mut meter = sessions.grant_test(authority, 10_000_000).unwrap().meter;
-        tokio::time::sleep(Duration::from_secs(1)).await;
+        let (mut meter, _) = start_loaded_test(traffic_rate).await;
         meter.reserve_chunk(1_600_000, 1_600_000);
         assert_eq!(
             meter.reserve_chunk(1, 1).unwrap().as_secs(),

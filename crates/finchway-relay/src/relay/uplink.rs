@@ -219,6 +219,10 @@ impl finchway_directory::Uplink for SharedUplink {
         (self.data_path.get_uplink()).charge_external_bytes(sent_bytes as usize, Instant::now());
     }
 
+    fn reserve_test_rate(&self, rate: u64) {
+        (self.data_path.get_uplink()).reserve_rate(rate, Instant::now());
+    }
+
     fn record_tested_rate(&self, rate: u64) {
         let mut rates = self.get_tested_rates();
         let lower_bound = TestedRate {
