@@ -26,7 +26,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const BUSY_DIVISOR: u64 = 4;
 /// A test yields to the queue of a busy relay's downloads, and so would keep a tenth of the line. Until
 /// it has the first share of its permitted rate, the relay leaves up to the second one unused.
-/// Reserving up to the whole permitted rate gave chat 0.1 to 0.6 s in half of the runs.
+/// Reserving up to the whole permitted rate added over 50 ms to chat in half of the runs.
 const RESERVATION_TARGET_SHARE: f64 = 0.75;
 const MAX_RESERVED_SHARE: f64 = 0.4;
 /// In bytes per second. A chunk still passes within a second.
