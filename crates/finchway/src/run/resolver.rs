@@ -11,6 +11,7 @@ use hickory_proto::{
     rr::{RData, Record, RecordType},
 };
 use parking_lot::Mutex;
+use rustix::system::uname;
 use tokio::net::UdpSocket;
 
 use super::{address_history::AddressHistory, failure_log::FailureLog, replacements::Replacements};
@@ -85,7 +86,7 @@ impl NameTable {
     /// Returns `None` if no address is left.
     fn assign_addresses(&mut self, name: String) -> Option<(Ipv4Addr, Ipv6Addr)> {
         // RFC 6761, section 6.3.
-        if name.rsplit('.').next() == Some("localhost") {
+        if name.rsplit('.').next() == Some("localhost") || is_own_host_name(&name) {
             return Some((Ipv4Addr::LOCALHOST, Ipv6Addr::LOCALHOST));
         }
         if let Some(&index) = self.indices.get(&name) {
@@ -176,6 +177,17 @@ impl NameTable {
         response.queries = request.queries;
         response.to_vec().ok()
     }
+}
+
+/// Programs connect to their own host by its name, which an exit must not learn. `name` is lowercase.
+fn is_own_host_name(name: &str) -> bool {
+    let host_name = uname().nodename().to_string_lossy().to_ascii_lowercase();
+    let short_name = host_name.split('.').next().unwrap_or_default();
+    name == host_name.trim_end_matches('.')
+        || matches!(
+            name.strip_prefix(short_name),
+            Some("" | ".local" | ".localdomain")
+        )
 }
 
 pub async fn serve_queries(

@@ -288,6 +288,20 @@ fn runs_of_one_user_share_no_placeholder_address() {
 }
 
 #[test]
+fn own_host_name_leads_to_the_loopback_and_not_to_an_exit() {
+    let testnet = Testnet::start_minimal();
+    let script = "getent ahostsv4 heron.home.test HERON heron.local heron.test | grep STREAM | cut -d . -f 1";
+    let run = create_script_command(&testnet, &[], script);
+    let mut command = create_command("unshare");
+    let set_name = "hostname Heron.home.test && exec \"$@\"";
+    command.args(["--map-root-user", "--uts", "sh", "-c", set_name, "sh"]);
+    command
+        .args(run.get_args().skip(1))
+        .env("HOME", testnet.directory.path());
+    assert_eq!(command.read_text(), "127\n127\n127\n198\n");
+}
+
+#[test]
 fn working_directory_exposes_no_hidden_file() {
     run_in_namespaces(|| {
         let testnet = Testnet::start_minimal();
