@@ -410,3 +410,18 @@ fn estimate_returns_after_a_dip_although_traffic_comes_in_bursts() {
         vec![(line.run_for(5), 0.46, 20.0)]
     });
 }
+
+#[test]
+fn rate_returns_after_a_rise_of_the_delay_that_mimics_a_slow_line() {
+    for (delay_seconds, rise_ms) in [(0.2, 100), (0.2, 200), (0.5, 250)] {
+        check_median_seed(&[(4.0, 30), (20.0, 30)], |line| {
+            line.run_until_settled();
+            for index in 1..=rise_ms {
+                line.extra_delay_seconds = delay_seconds * f64::from(index) / f64::from(rise_ms);
+                line.run_steps(1);
+            }
+            line.run_for(2);
+            vec![(line.run_for(3), 0.6, 50.0)]
+        });
+    }
+}
