@@ -22,7 +22,7 @@ use std::{
 use delay_meter::DelayMeter;
 use extra_packets::ExtraPackets;
 pub use finchway_scheduler::Blocked;
-use finchway_scheduler::{AckDelay, SchedulerKind, TICK, TokenBucket, Urgency, priority::Shard};
+use finchway_scheduler::{SchedulerKind, TICK, TokenBucket, Urgency, priority::Shard};
 use kist::KistRounds;
 use socket::GatedSocket;
 pub use uplink::Uplink;
@@ -135,10 +135,9 @@ impl Egress {
 
     /// Reports the queueing delay of a frame from the peer. The link's ACKs share it.
     pub fn set_input_delay(&mut self, index: usize, delay: Duration, now: Instant) {
-        let delay = AckDelay::new(delay, now);
         let socket = get_socket(&mut self.sockets, index);
-        socket.ack_delay = delay;
-        self.uplink.record_heartbeat(socket.id, delay);
+        socket.ack_delay.record_heartbeat(delay, now);
+        self.uplink.record_heartbeat(socket.id, socket.ack_delay);
     }
 
     /// Returns whether the round has ended with writes that need not wait.

@@ -15,6 +15,8 @@ const LIFETIME_RATIO: u32 = 10;
 pub struct AckDelay {
     delay: Duration,
     measured_at: Instant,
+    /// Since when the link's heartbeats have had at least half of that delay.
+    started_at: Instant,
 }
 
 impl AckDelay {
@@ -23,7 +25,25 @@ impl AckDelay {
         Self {
             delay: heartbeat_delay.saturating_sub(TICK),
             measured_at: now,
+            started_at: now,
         }
+    }
+
+    /// Takes the link's next heartbeat.
+    pub fn record_heartbeat(&mut self, heartbeat_delay: Duration, now: Instant) {
+        let previous = std::mem::replace(self, Self::new(heartbeat_delay, now));
+        if previous.delay >= self.delay / 2 {
+            self.started_at = previous.started_at;
+        }
+    }
+
+    /// Returns the delay of the `shared` heartbeats of other links, unless this link's own has bypassed it.
+    /// Otherwise a longer route to some peers would switch the samples of the rest between two values.
+    pub fn select_downlink_delay(&self, shared: [Self; 2], now: Instant) -> Duration {
+        let delay = shared[0].get_delay(now).min(shared[1].get_delay(now));
+        let has_bypassed = self.measured_at > shared[0].started_at.max(shared[1].started_at)
+            && delay > 2 * (self.delay + TOLERANCE);
+        delay * u32::from(!has_bypassed)
     }
 
     /// Returns zero without a recent heartbeat.
@@ -82,5 +102,19 @@ mod tests {
                 "{heartbeat_ms} {age_ms}"
             );
         }
+    }
+
+    #[test]
+    fn delay_of_other_links_counts_until_an_own_heartbeat_has_bypassed_it() {
+        let (now, delay) = (Instant::now(), Duration::from_millis(200));
+        let mut own = AckDelay::new(Duration::ZERO, now);
+        let mut other = AckDelay::new(delay + TICK, now + delay);
+        assert_eq!(own.select_downlink_delay([other; 2], now + delay), delay);
+        own.record_heartbeat(Duration::ZERO, now + 2 * delay);
+        other.record_heartbeat(delay + TICK, now + 3 * delay);
+        assert!(
+            own.select_downlink_delay([other; 2], now + 3 * delay)
+                .is_zero()
+        );
     }
 }

@@ -60,7 +60,7 @@ impl DelayMeter {
         if self.next_poll_at.is_none_or(|poll_at| now < poll_at) {
             return;
         }
-        let downlink_delay = uplink.get_downlink_delay(now);
+        let heartbeats = uplink.get_heartbeats();
         let (current, rate) = (uplink.describe_pacer(now), uplink.get_rate());
         self.writes.retain_mut(|(index, write)| {
             if write.get_poll_time() > now {
@@ -78,6 +78,7 @@ impl DelayMeter {
             ) {
                 WriteStatus::Pending => return true,
                 WriteStatus::Acknowledged(result) => {
+                    let downlink_delay = socket.ack_delay.select_downlink_delay(heartbeats, now);
                     let Some(delay) =
                         socket
                             .ack_delay

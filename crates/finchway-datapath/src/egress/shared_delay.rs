@@ -27,10 +27,9 @@ impl SharedDelay {
         self.heartbeats[0] = (link_id, delay);
     }
 
-    /// Returns the delay of input that two links agree on. One peer's may be that of its own uplink.
-    pub fn get_downlink_delay(&self, now: Instant) -> Duration {
-        let [first, second] = self.heartbeats.map(|(_, delay)| delay.get_delay(now));
-        first.min(second)
+    /// Returns the latest heartbeats of two links. One peer's delay may be that of its own uplink.
+    pub fn get_heartbeats(&self) -> [AckDelay; 2] {
+        self.heartbeats.map(|(_, delay)| delay)
     }
 
     /// Returns a write's `delay` without the part of its link's persistent `link_delay` that another link lacks.

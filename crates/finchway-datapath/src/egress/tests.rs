@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use finchway_protocol::frame::Demand;
+use finchway_scheduler::AckDelay;
 use finchway_scheduler::{
     TestedRate,
     priority::{Backlog, FlowClass, Scheduler, Source},
@@ -95,7 +96,7 @@ fn links_with_one_socket_index_on_two_workers_are_different_links() {
         let mut egress = Egress::new(uplink.clone(), shard, now);
         egress.add_socket(0, socket, now).unwrap();
         (0..2).for_each(|_| egress.set_input_delay(0, delay, now));
-        uplink.get_downlink_delay(now)
+        AckDelay::new(Duration::ZERO, now).select_downlink_delay(uplink.get_heartbeats(), now)
     });
     assert_eq!(
         Vec::from_iter(shared_delays),

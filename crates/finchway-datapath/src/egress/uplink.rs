@@ -271,9 +271,9 @@ impl Uplink {
         self.shared_delay.lock().record_heartbeat(link_id, delay);
     }
 
-    /// See [`SharedDelay::get_downlink_delay`].
-    pub(super) fn get_downlink_delay(&self, now: Instant) -> Duration {
-        self.shared_delay.lock().get_downlink_delay(now)
+    /// See [`SharedDelay::get_heartbeats`].
+    pub(super) fn get_heartbeats(&self) -> [AckDelay; 2] {
+        self.shared_delay.lock().get_heartbeats()
     }
 
     /// Takes `samples`, each with the persistent delay of its link.
