@@ -60,7 +60,7 @@ impl Forwarder {
         let round_trip = context
             .egress
             .get_sample(channel.socket_index)
-            .get_window_rtt()
+            .get_credit_rtt()
             + CREDIT_LOOP_DELAY;
         channel
             .window
