@@ -6,16 +6,17 @@
 
 use std::{
     collections::VecDeque,
+    mem,
     time::{Duration, Instant},
 };
 
 use finchway_protocol::{cell::CellSize, credit::CIRCUIT_WINDOW};
 
-/// The target delay is this or the circuit's round trip, whichever is longer.
+/// The target delay is at least this, the circuit's shortest round trip, and half of its present one.
 const MIN_TARGET_DELAY: Duration = Duration::from_millis(150);
 
-/// Added to every window. A receipt among bulk also waits in the other direction's queue, which this
-/// window cannot shorten, so such a window gets more.
+/// The least window, which a timely receipt also adds. A receipt among bulk waits in the other direction's
+/// queue too, which this window cannot shorten, so it always adds more.
 const MIN_WINDOW_BYTES: u64 = CellSize::Large.to_bytes() as u64;
 const MIN_DUPLEX_WINDOW_BYTES: u64 = 3 * MIN_WINDOW_BYTES;
 
@@ -42,12 +43,17 @@ const SHARING_TIMEOUT: Duration = Duration::from_secs(4);
 /// longer route or another program's queue. The sender then lets its own drain, and measures again.
 const MAX_LATE_DURATION: Duration = Duration::from_secs(2);
 
+/// With more input than this in a probe's round trip, its delay may be the other direction's queue. That
+/// would count as a longer route, and the two windows would raise each other.
+const MAX_ROUTE_INPUT_BYTES: u64 = CROWD_WINDOW_BYTES;
+
 /// A probe among bulk cells.
 struct Mark {
     probe_number: u64,
     /// The values of [`BulkWindow::sent_bytes`] and of the unconfirmed bytes after the probe's cell.
     sent_bytes: u64,
     unconfirmed_bytes: u64,
+    received_bytes: u64,
     sent_at: Instant,
     is_after_drain: bool,
 }
@@ -57,15 +63,23 @@ pub(crate) struct BulkWindow {
     /// The bytes of bulk cells.
     sent_bytes: u64,
     confirmed_bytes: u64,
+    confirmed_at: Instant,
+    /// The data of the other direction.
+    received_bytes: u64,
     marks: VecDeque<Mark>,
     min_round_trip: Duration,
     /// The round trip without this circuit's queue.
     base_round_trip: Duration,
     has_been_late: bool,
-    /// Since when every sample has exceeded the target.
+    /// The window's bytes per second at the latest timely probe.
+    timely_rate: f64,
+    /// After a longer route has been measured: the window that gives that rate on it.
+    restored_bytes: Option<u64>,
+    /// Since when every probe has exceeded the target.
     late_since: Option<Instant>,
     /// One cell is sent at a time, until one has had no other before it.
     is_draining: bool,
+    was_probe_alone: bool,
     shared_at: Instant,
 }
 
@@ -76,12 +90,17 @@ impl BulkWindow {
             window_bytes: INITIAL_WINDOW_BYTES,
             sent_bytes: 0,
             confirmed_bytes: 0,
+            confirmed_at: now,
+            received_bytes: 0,
             marks: VecDeque::new(),
             min_round_trip: round_trip,
             base_round_trip: round_trip,
             has_been_late: false,
+            timely_rate: f64::INFINITY,
+            restored_bytes: None,
             late_since: None,
             is_draining: false,
+            was_probe_alone: false,
             shared_at: now,
         }
     }
@@ -108,9 +127,10 @@ impl BulkWindow {
     }
 
     /// Returns whether a cell that is sent now passes the window, measures the empty route, or would
-    /// be most of the window.
-    pub fn needs_small_cell(&self) -> bool {
-        self.is_draining || self.is_full() || self.window_bytes < 2 * MIN_WINDOW_BYTES
+    /// be most of the window. A circuit that `is_crowded` needs a large cell to serve all of its streams.
+    pub fn needs_small_cell(&self, is_crowded: bool) -> bool {
+        self.is_full()
+            || (!is_crowded && (self.is_draining || self.window_bytes < 2 * MIN_WINDOW_BYTES))
     }
 
     /// Counts a bulk cell of `size`. Returns whether it must carry the probe `probe_number`.
@@ -121,16 +141,27 @@ impl BulkWindow {
             && (self.marks.back())
                 .is_none_or(|mark| self.sent_bytes - mark.sent_bytes >= interval_bytes);
         let unconfirmed_bytes = self.sent_bytes - self.confirmed_bytes;
-        let is_after_drain = self.is_draining && unconfirmed_bytes == size.to_bytes() as u64;
+        // After a lone probe, only cells with other messages can have passed the window.
+        let is_alone = self.is_draining && self.marks.is_empty();
+        let is_after_drain =
+            is_alone && (self.was_probe_alone || unconfirmed_bytes == size.to_bytes() as u64);
+        if needs_probe {
+            self.was_probe_alone = is_alone && !is_after_drain;
+        }
         self.is_draining &= !is_after_drain;
         self.marks.extend(needs_probe.then_some(Mark {
             probe_number,
             sent_bytes: self.sent_bytes,
             unconfirmed_bytes,
+            received_bytes: self.received_bytes,
             sent_at: now,
             is_after_drain,
         }));
         needs_probe
+    }
+
+    pub fn record_input(&mut self, byte_count: usize) {
+        self.received_bytes += byte_count as u64;
     }
 
     /// Takes a receipt for `probe_count` probes that its sender has held for `delay`. `is_duplex` says
@@ -146,31 +177,60 @@ impl BulkWindow {
         let Some(mark) = self.marks.drain(..answered_count).next_back() else {
             return;
         };
-        self.confirmed_bytes = mark.sent_bytes;
+        let delivered_bytes =
+            mark.sent_bytes - mem::replace(&mut self.confirmed_bytes, mark.sent_bytes);
+        let interval = now - mem::replace(&mut self.confirmed_at, now);
         let sample = (now - mark.sent_at).saturating_sub(delay);
         self.min_round_trip = self.min_round_trip.min(sample);
+        let is_route_longer = mark.is_after_drain && sample > self.compute_target();
         if mark.is_after_drain || sample < self.base_round_trip {
             self.base_round_trip = sample;
         }
-        let target = self.base_round_trip + self.min_round_trip.max(MIN_TARGET_DELAY);
+        let target = self.compute_target();
         let is_late = sample > target;
         self.has_been_late |= is_late;
-        let window_bytes = (mark.unconfirmed_bytes as f64 * self.compute_gain(sample, target))
+        // The window has shrunk for a queue that was not its own, so it grows like a new one.
+        if is_route_longer {
+            self.restored_bytes = Some((self.timely_rate * target.as_secs_f64()) as u64);
+        }
+        // A single late probe may have waited for hop windows, which follow the route too.
+        let is_still_late = is_late && self.late_since.is_some();
+        (self.restored_bytes)
+            .take_if(|byte_count| is_still_late || self.window_bytes >= *byte_count);
+        // Bytes that arrive in quick succession have waited for the route or a turn, and not for each other.
+        let unconfirmed_bytes = mark.unconfirmed_bytes as f64;
+        let min_bytes =
+            unconfirmed_bytes.min(delivered_bytes as f64 * target.div_duration_f64(interval));
+        let window_bytes = min_bytes.max(unconfirmed_bytes * self.compute_gain(sample, target))
             as u64
             + match is_duplex {
                 true => MIN_DUPLEX_WINDOW_BYTES,
-                false => MIN_WINDOW_BYTES,
+                false => u64::from(!is_late) * MIN_WINDOW_BYTES,
             };
+        let window_bytes = window_bytes
+            .min(self.restored_bytes.unwrap_or(u64::MAX))
+            .max(MIN_WINDOW_BYTES);
         // A timely probe may have had less than the window before it.
         self.window_bytes = window_bytes.max(u64::from(!is_late) * self.window_bytes);
-        // The other direction's queue would count as a longer route, and the two would raise each other.
-        self.late_since = (is_late && !is_duplex).then(|| self.late_since.unwrap_or(now));
+        if !is_late && self.restored_bytes.is_none() {
+            self.timely_rate = self.window_bytes as f64 / target.as_secs_f64();
+        }
+        let is_own_delay = self.received_bytes - mark.received_bytes <= MAX_ROUTE_INPUT_BYTES;
+        self.late_since =
+            (is_late && is_own_delay).then(|| self.late_since.unwrap_or(mark.sent_at));
         self.is_draining = (self.late_since).is_some_and(|time| now - time >= MAX_LATE_DURATION);
+    }
+
+    fn compute_target(&self) -> Duration {
+        let delay = MIN_TARGET_DELAY
+            .max(self.min_round_trip)
+            .max(self.base_round_trip / 2);
+        self.base_round_trip + delay
     }
 
     /// Returns the factor on the bytes whose round trip was `sample` that would give `target`.
     fn compute_gain(&self, sample: Duration, target: Duration) -> f64 {
-        if self.has_been_late {
+        if self.has_been_late && self.restored_bytes.is_none() {
             return target.div_duration_f64(sample).min(MAX_GAIN);
         }
         // Each receipt releases a part of the window at once, whose queue shows a higher rate too.
@@ -194,6 +254,8 @@ mod tests {
         /// The number of each probe, and when its receipt arrives.
         receipts: VecDeque<(u64, Instant)>,
         probe_count: u64,
+        /// The other direction carries as much as this one.
+        is_duplex: bool,
     }
 
     impl Path {
@@ -205,6 +267,7 @@ mod tests {
                 idle_at: now,
                 receipts: VecDeque::new(),
                 probe_count: 0,
+                is_duplex: false,
             }
         }
 
@@ -216,9 +279,11 @@ mod tests {
                 self.now += STEP;
                 let now = self.now;
                 while let Some((number, _)) = self.receipts.pop_front_if(|(_, time)| *time <= now) {
-                    (self.window).handle_receipt(number, Duration::ZERO, false, now);
+                    (self.window).handle_receipt(number, Duration::ZERO, self.is_duplex, now);
                 }
                 while !self.window.is_full() {
+                    (self.window)
+                        .record_input(usize::from(self.is_duplex) * CellSize::Large.to_bytes());
                     self.idle_at = self.idle_at.max(now) + cell_time;
                     if (self.window).record_cell(CellSize::Large, self.probe_count + 1, now) {
                         self.probe_count += 1;
@@ -263,5 +328,56 @@ mod tests {
         path.run_for(12_000, 1_000_000, 300);
         let (utilization, _) = path.run_for(5000, 1_000_000, 300);
         assert!(utilization > 0.9, "{utilization}");
+    }
+
+    #[test]
+    fn window_is_restored_within_eight_seconds_of_a_much_longer_route() {
+        for is_duplex in [false, true] {
+            for round_trip_ms in [320, 400, 700] {
+                let mut path = Path {
+                    is_duplex,
+                    ..Path::new(100)
+                };
+                path.run_for(5000, 200_000, 100);
+                path.run_for(8000, 200_000, round_trip_ms);
+                let (utilization, queue) = path.run_for(3000, 200_000, round_trip_ms);
+                assert!(
+                    utilization > 0.8 && queue < 1000 * STEP,
+                    "{utilization} and {queue:?} at {round_trip_ms} ms; is_duplex: {is_duplex}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn drain_ends_although_a_cell_passes_the_window_after_each_probe() {
+        let mut now = Instant::now();
+        let mut window = BulkWindow::new(100 * STEP, now);
+        for probe_number in 1..10 {
+            assert!(window.record_cell(CellSize::Small, probe_number, now));
+            window.record_cell(CellSize::Small, probe_number + 1, now);
+            now += 700 * STEP;
+            window.handle_receipt(probe_number, Duration::ZERO, false, now);
+        }
+        assert_eq!(window.base_round_trip, 700 * STEP);
+    }
+
+    #[test]
+    fn cells_that_arrive_together_after_their_turn_keep_the_window() {
+        let now = Instant::now();
+        let mut window = BulkWindow::new(100 * STEP, now);
+        let mut probe_count = 0;
+        while window.sent_bytes < 48_000 {
+            probe_count += u64::from(window.record_cell(CellSize::Large, probe_count + 1, now));
+        }
+        for count in 1..=probe_count {
+            window.handle_receipt(
+                count,
+                Duration::ZERO,
+                false,
+                now + (600 + 10 * count as u32) * STEP,
+            );
+        }
+        assert!(window.window_bytes > 40_000, "{}", window.window_bytes);
     }
 }

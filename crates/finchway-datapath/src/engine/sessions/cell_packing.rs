@@ -194,7 +194,8 @@ impl Sessions {
             (SMALL_CELLS_PER_LARGE_CELL - 1) * small_payload_size,
             context,
         ) && !multiplexer.has_resets()
-            && !(multiplexer.bulk_window.as_ref()).is_some_and(|window| window.needs_small_cell())
+            && !(multiplexer.bulk_window.as_ref())
+                .is_some_and(|window| window.needs_small_cell(is_crowded))
             && (is_crowded || (quantum >= MIN_LARGE_CELL_QUANTUM && is_path_fast));
         if is_large {
             CellSize::Large

@@ -121,6 +121,9 @@ impl Sessions {
         multiplexer
             .monitor
             .record_cell(content, demand != Demand::Low, context.now);
+        if let Some(window) = &mut multiplexer.bulk_window {
+            window.record_input(content.data_length);
+        }
         multiplexer.measure_queue(content.has_data() && demand != Demand::Low, context.now);
         if let Some(standby) = multiplexer
             .monitor
