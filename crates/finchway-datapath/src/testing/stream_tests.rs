@@ -679,3 +679,32 @@ fn late_claim_of_a_former_standby_does_not_displace_the_present_one() {
     run_in_steps(&mut case, SECOND / 2);
     assert_eq!(get_application(&mut case).read_bytes, 200);
 }
+
+#[test]
+fn large_message_on_a_new_circuit_passes_a_paused_middle_within_a_second() {
+    for [get_sender, get_receiver] in [[get_application, get_server], [get_server, get_application]]
+    {
+        let mut case = Case::new(&mut Choices(&[]));
+        (0..3).for_each(|_| case.client.build_circuit(&mut case.network, EXIT));
+        run_for(&mut case, SECOND);
+        case.client.circuits.remove(1);
+        (case.client).open_stream(&mut case.network, EXIT, (300_000, 300_000));
+        (
+            case.network.server_write_limit,
+            get_application(&mut case).write_limit,
+        ) = (100, 100);
+        case.run_until(|case| get_application(case).read_bytes == 100);
+        get_sender(&mut case).write_limit = usize::MAX;
+        while get_receiver(&mut case).read_bytes < 30_000 {
+            case.run_round(usize::MAX, Duration::from_micros(100));
+        }
+        case.network.nodes[MIDDLE].is_paused = true;
+        run_in_steps(&mut case, SECOND / 10);
+        let read_bytes = get_receiver(&mut case).read_bytes;
+        run_in_steps(&mut case, SECOND * 9 / 10);
+        assert!(
+            get_receiver(&mut case).read_bytes > read_bytes,
+            "read_bytes {read_bytes}"
+        );
+    }
+}
