@@ -6,6 +6,7 @@ use finchway_protocol::hop::HopRole;
 
 use super::{
     case::Case,
+    choices::Choices,
     extension_tests::create_case_without_extensions_at,
     network::{CLIENT, ENDPOINT, EXIT},
     stream_tests::{
@@ -206,21 +207,28 @@ fn withdrawn_deadline_does_not_shorten_the_next_tolerated_pause() {
 #[test]
 fn deferred_notice_and_three_relays_that_fail_in_turn_end_within_five_seconds() {
     // The first pause causes a notice, so the guard defers that of the later faults.
-    for start_ms in (1000..3000).step_by(200) {
-        let mut case = open_idle_stream(EXIT, 1, (200, 200));
-        get_application(&mut case).write_limit = 200;
-        get_server(&mut case).write_limit = 200;
-        run_in_steps(&mut case, SECOND / 20);
+    let is_late = |case, start_ms| {
+        let mut case = open_idle_stream_in(case, EXIT, 1, (200, 200));
         let end_ms = start_ms + 4900;
         let pauses = [
-            (EXIT, 0..900),
+            (EXIT, 0..1000),
             (EXIT, start_ms..end_ms),
-            (MIDDLE, start_ms + 1600..end_ms),
-            (GUARD, start_ms + 3200..end_ms),
+            (MIDDLE, start_ms + 2250..end_ms),
+            (GUARD, start_ms + 3700..end_ms),
         ];
         apply_pauses(&mut case, &pauses, end_ms);
-        assert!(count_teardowns(&case, CLIENT) > 0, "start_ms {start_ms}");
+        count_teardowns(&case, CLIENT) == 0
+    };
+    let mut start_times = (1100..4000).step_by(100);
+    for start_ms in start_times.clone() {
+        assert!(
+            !is_late(Case::new(&mut Choices(&[])), start_ms),
+            "start_ms {start_ms}"
+        );
     }
+    assert!(
+        start_times.any(|start_ms| is_late(create_case_without_extensions_at(CLIENT), start_ms))
+    );
 }
 
 #[test]
