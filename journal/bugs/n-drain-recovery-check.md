@@ -10,3 +10,5 @@ The check counted from the SIGTERM, and so included the time in which that relay
 **Test.** `recovery_from_a_drain_counts_from_the_move_to_that_relay_and_from_a_kill_does_not`.
 
 **What remains.** The move itself is needless. Its confirmation waits behind the stream's earlier cells, while data keeps arriving.
+
+Cost: none for the daemon. The check no longer covers the time before the move, which [P3 and P4 now do](n-drain-stall-unchecked.md).

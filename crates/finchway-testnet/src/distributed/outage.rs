@@ -88,7 +88,7 @@ fn exclude_failed_flow_ends(
         let flow_periods = list_outages(flow_index).copied().map(compute_stall_period);
         periods.insert(flow_index, Vec::from_iter(flow_periods));
     }
-    *records = exclude_periods(records, &periods);
+    *records = exclude_periods(records, &periods, &periods);
     // These exchanges are now timed from the end of an outage, which is no lateness of the generator.
     for exchange in &mut records.exchanges {
         let mut flow_periods = periods[&exchange.flow_index].iter();

@@ -10,7 +10,7 @@ use finchway_protocol::stream::{DEFAULT_RESUME_TIMEOUT, RESUME_WINDOW};
 use finchway_transport::history::StreamChange;
 
 use super::{
-    exclusion::exclude_periods,
+    exclusion::{FlowPeriods, exclude_periods},
     topology::{Topology, get_backoff_end, get_effect_end},
 };
 use crate::records::node_history::{Change, StreamRecord};
@@ -65,6 +65,8 @@ struct Attachment<'a> {
     period: Range<Duration>,
     /// When the circuit gained its last hop.
     completion_time: Duration,
+    /// When the channel at the circuit's other end was requested.
+    request_time: Duration,
     /// When the circuit was torn down at this end, which a move precedes.
     teardown_time: Duration,
     /// The change that ended the stay, and all later ones.
@@ -115,23 +117,26 @@ impl<'a> Disruptions<'a> {
 
     /// Removes from each flow's records the periods in which a fault on its own circuit delayed it.
     pub fn exclude_from_workloads(&self, records: &Records) -> BTreeMap<String, WorkloadRecords> {
-        let mut periods: BTreeMap<&str, HashMap<usize, Vec<Range<Duration>>>> = BTreeMap::new();
+        let mut periods: BTreeMap<&str, [FlowPeriods; 2]> = BTreeMap::new();
         for disruption in &self.0 {
             if let Some((workload, flow_index)) = disruption.flow {
-                periods
-                    .entry(workload)
-                    .or_default()
-                    .entry(flow_index)
-                    .or_default()
-                    .push(disruption.get_period());
+                let [exchange_periods, gap_periods] = periods.entry(workload).or_default();
+                let period = disruption.get_period();
+                // An upgrade promises a pause within the bound of P4.
+                if disruption.fault.kind != FaultKind::Upgrade {
+                    (gap_periods.entry(flow_index).or_default()).push(period.clone());
+                }
+                exchange_periods.entry(flow_index).or_default().push(period);
             }
         }
-        let workloads = periods.into_iter().map(|(name, periods)| {
-            (
-                name.to_owned(),
-                exclude_periods(&records.workloads[name], &periods),
-            )
-        });
+        let workloads = periods
+            .into_iter()
+            .map(|(name, [exchange_periods, gap_periods])| {
+                (
+                    name.to_owned(),
+                    exclude_periods(&records.workloads[name], &exchange_periods, &gap_periods),
+                )
+            });
         workloads.collect()
     }
 }
@@ -261,6 +266,7 @@ impl<'a> Attachment<'a> {
             path,
             period,
             completion_time: topology.find_completion_time(channel, is_outbound)?,
+            request_time: topology.find_request_time(channel, is_outbound)?,
             teardown_time: topology
                 .get_teardown_time(channel, is_outbound)
                 .unwrap_or(history_end_time),
@@ -359,7 +365,7 @@ impl<'a> Attachment<'a> {
             FaultKind::Terminate => false,
             // A client's spare can be joined later, to a circuit from the service's new address.
             FaultKind::ChangeAddress => {
-                fault.node == self.node || self.completion_time <= fault.period.start
+                fault.node == self.node || self.request_time <= fault.period.start
             }
             FaultKind::Cut if self.is_within_failed_machine(fault) => false,
             // A build that the fault delayed can complete afterwards, with the restarted process too.

@@ -7,22 +7,32 @@ use crate::{
     records::{Exchange, Gap, MIN_RECORDED_GAP, WorkloadRecords},
 };
 
-/// `periods` is keyed by flow index.
+/// The bound of promise P4. A later fault does not excuse an exchange that has waited this long.
+const MIN_STALL_DURATION: Duration = Duration::from_secs(1);
+
+/// Keyed by flow index.
+pub type FlowPeriods = HashMap<usize, Vec<Range<Duration>>>;
+
+fn get_periods(periods: &FlowPeriods, flow_index: usize) -> &[Range<Duration>] {
+    periods.get(&flow_index).map_or(&[], Vec::as_slice)
+}
+
+/// Removes `exchange_periods` from the exchanges, and `gap_periods` from the transfers' gaps.
 pub fn exclude_periods(
     workload: &WorkloadRecords,
-    periods: &HashMap<usize, Vec<Range<Duration>>>,
+    exchange_periods: &FlowPeriods,
+    gap_periods: &FlowPeriods,
 ) -> WorkloadRecords {
-    let get_periods = |flow_index: usize| periods.get(&flow_index).map_or(&[][..], Vec::as_slice);
     let mut workload = workload.clone();
-    workload
-        .exchanges
-        .retain_mut(|exchange| clip_exchange(exchange, get_periods(exchange.flow_index)));
+    workload.exchanges.retain_mut(|exchange| {
+        clip_exchange(exchange, get_periods(exchange_periods, exchange.flow_index))
+    });
     let gaps = workload.gaps.iter().flat_map(
         |&Gap {
              flow_index,
              ref period,
          }| {
-            let remainders = subtract_periods(period.clone(), get_periods(flow_index));
+            let remainders = subtract_periods(period.clone(), get_periods(gap_periods, flow_index));
             remainders
                 .into_iter()
                 .map(move |period| Gap { flow_index, period })
@@ -45,16 +55,24 @@ pub fn exclude_periods(
     workload
 }
 
-/// Returns whether `exchange` outlasts the `excluded` periods that it meets, and times it from their end.
+/// Returns whether `exchange` outlasts the `excluded` periods that it meets, or has stalled outside them,
+/// and times only the longest such part of it.
 fn clip_exchange(exchange: &mut Exchange, excluded: &[Range<Duration>]) -> bool {
     let end_time = exchange.timing.map_or(NEVER, |timing| timing.end_time);
-    let remainder = subtract_periods(exchange.scheduled_time..end_time, excluded).pop();
-    let Some(remainder) = remainder.filter(|period| period.end == end_time) else {
+    let get_duration = |part: &Range<Duration>| part.end - part.start;
+    let parts = subtract_periods(exchange.scheduled_time..end_time, excluded).into_iter();
+    let part = parts
+        .filter(|part| {
+            part.end == end_time || (end_time != NEVER && get_duration(part) >= MIN_STALL_DURATION)
+        })
+        .max_by_key(get_duration);
+    let Some(part) = part else {
         return false;
     };
     if let Some(timing) = &mut exchange.timing {
-        timing.start_time = timing.start_time.max(remainder.start);
-        timing.first_byte_time = timing.first_byte_time.max(remainder.start);
+        timing.start_time = timing.start_time.clamp(part.start, part.end);
+        timing.first_byte_time = timing.first_byte_time.clamp(part.start, part.end);
+        timing.end_time = part.end;
     }
     true
 }

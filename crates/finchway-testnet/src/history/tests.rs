@@ -296,6 +296,8 @@ fn slow_exchange_violates_p3_unless_a_fault_had_hit_its_own_stream() {
         (5, 130, false, &["P3"][..]),
         (5, 130, true, &[]),
         (3, 130, true, &["P3"]),
+        // This exchange has stalled for 1 s when the pause begins.
+        (3, 1500, true, &["P3"]),
         (10, 130, true, &["P3"]),
         (5, 30_000, true, &["P2: history.recovery_after_timeout"]),
     ] {
@@ -335,6 +337,26 @@ fn stall_that_outlasts_a_survived_fault_violates_p3() {
         add_connection(&mut records, port);
         add_exchange(&mut records, 9, latency_ms);
         assert_failures(&records, expected);
+    }
+}
+
+#[test]
+fn upgrade_excuses_no_gap_of_a_transfer() {
+    for (kind, expected_count) in [(FaultKind::Pause, 0), (FaultKind::Upgrade, 1)] {
+        let mut records = load_records();
+        let period = Duration::from_secs(2)..Duration::from_millis(3100);
+        records.faults = vec![FaultRecord {
+            kind,
+            ..create_exit_cut(period.clone())
+        }];
+        let port = records.histories["client0"].streams[0].application_port;
+        add_connection(&mut records, port.unwrap());
+        get_workload(&mut records).gaps = vec![crate::records::Gap {
+            flow_index: 0,
+            period,
+        }];
+        let workloads = HistoryReport::new(&records).unwrap().undisrupted_workloads;
+        assert_eq!(workloads["chat"].gaps.len(), expected_count, "{kind}");
     }
 }
 

@@ -272,7 +272,10 @@ impl LinkTiming {
                     .record_sample(wait.end - wait.start, || describe_context(wait.start));
             }
             match record.answer.filter(|_| record.is_outbound) {
-                Some(Answer::Created { .. }) if topology.is_join(end) => {}
+                // The answer to a join also crosses the service's half of the circuit.
+                Some(Answer::Created { time })
+                    if topology.is_join(end)
+                        && topology.has_any_fault(&(record.start_time..time)) => {}
                 Some(Answer::Created { time }) if is_undisturbed(&(record.start_time..time)) => {
                     timing
                         .admission_delay

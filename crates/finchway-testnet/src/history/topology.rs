@@ -140,6 +140,12 @@ impl<'a> Topology<'a> {
             .max()
     }
 
+    /// Returns when the channel at the circuit's other end was requested, which precedes a join.
+    pub fn find_request_time(&self, channel: ChannelName, is_outbound: bool) -> Option<Duration> {
+        let last_end = self.trace_channels(channel, is_outbound).last()?;
+        Some(last_end.record.start_time)
+    }
+
     /// Returns the nearer end of each of the circuit's channels.
     fn trace_channels(
         &self,
@@ -209,6 +215,10 @@ impl<'a> Topology<'a> {
             fault.period.start <= period.end && period.start <= get_effect_end(fault)
         });
         faults
+    }
+
+    pub fn has_any_fault(&self, period: &Range<Duration>) -> bool {
+        (self.faults.iter()).any(|fault| fault.overlaps_period(period))
     }
 
     /// Returns when `fault` ended on the first path. A real outage does not end on all at once.

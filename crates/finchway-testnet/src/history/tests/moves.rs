@@ -39,7 +39,13 @@ fn recovery_from_a_drain_counts_from_the_move_to_that_relay_and_from_a_kill_does
 
 #[test]
 fn drain_excuses_no_exchange_before_the_move_to_that_relay() {
-    for (kind, expected_count) in [(FaultKind::Kill, 1), (FaultKind::Terminate, 0)] {
+    // The exchange starts at 1 s. The longer one ends after the move.
+    for (kind, latency_ms, expected_count) in [
+        (FaultKind::Kill, 500, 1),
+        (FaultKind::Terminate, 500, 0),
+        (FaultKind::Kill, 1200, 1),
+        (FaultKind::Terminate, 1200, 0),
+    ] {
         let mut records = load_moves("", |_| {});
         let streams = &mut records.histories.get_mut("client0").unwrap().streams;
         let has_moved = |stream: &&mut StreamRecord| stream.changes.iter().any(is_move);
@@ -52,9 +58,12 @@ fn drain_excuses_no_exchange_before_the_move_to_that_relay() {
         records.faults[0].kind = kind;
         records.faults[0].period.start = Duration::ZERO;
         get_workload(&mut records).exchanges.clear();
-        add_exchange(&mut records, 1, 500);
+        add_exchange(&mut records, 1, latency_ms);
         let history = HistoryReport::new(&records).unwrap();
-        assert_eq!(history.disrupted_exchange_count, expected_count, "{kind}");
+        assert_eq!(
+            history.disrupted_exchange_count, expected_count,
+            "{kind}, {latency_ms} ms"
+        );
     }
 }
 

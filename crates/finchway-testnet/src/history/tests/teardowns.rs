@@ -142,3 +142,32 @@ fn reset_from_a_killed_peer_may_precede_the_kill_only_by_the_clock_offset() {
         assert_eq!(links.false_teardown_count > 0, is_false_teardown);
     }
 }
+
+#[test]
+fn address_change_needs_a_teardown_of_a_circuit_that_was_requested_but_not_completed() {
+    for (request_seconds, is_violation) in [(0, true), (2, false)] {
+        let mut records = load_records();
+        for history in records.histories.values_mut() {
+            history.end_time = Duration::from_secs(30);
+            for channel in &mut history.channels {
+                channel.start_time = Duration::from_secs(request_seconds);
+                let time = Duration::from_secs(3);
+                channel.answer = Some(Answer::Created { time });
+            }
+        }
+        // Only the exit's side is judged.
+        records
+            .histories
+            .get_mut("client0")
+            .unwrap()
+            .streams
+            .clear();
+        records.faults = vec![FaultRecord {
+            kind: FaultKind::ChangeAddress,
+            node: "client0".to_owned(),
+            ..create_exit_cut(Duration::from_secs(1)..Duration::from_secs(1))
+        }];
+        let teardown = HistoryReport::new(&records).unwrap().faults.teardown;
+        assert_eq!(teardown.max_ms > 5000.0, is_violation, "{teardown:?}");
+    }
+}
