@@ -49,16 +49,11 @@ const PUBLIC_INNER_KEY: [u8; KEY_SIZE] = [0; KEY_SIZE];
 pub struct DescriptorContents {
     /// The key of the end-to-end handshake, which is new at each start of the service.
     pub instance_key: OnionPublicKey,
-    /// Empty in a withdrawal.
+    /// Empty in a withdrawal that has been opened.
     pub entries: Vec<GatewayEntry>,
-}
-
-impl DescriptorContents {
-    fn encode(&self, is_withdrawn: bool) -> Result<Vec<u8>, SealError> {
-        let entries = GatewayList::try_from(self.entries.clone())
-            .map_err(|_| SealError::TooManyEntries(self.entries.len()))?;
-        Ok(encode_value(&(self.instance_key, entries, is_withdrawn)))
-    }
+    /// The instance has stopped for good and has no streams. A client of 0.4 ignores this, and learns
+    /// from the entries' gateways that the service is absent.
+    pub is_withdrawn: bool,
 }
 
 /// A descriptor with a valid signature. Clones share the bytes.
@@ -96,21 +91,10 @@ impl ServiceDescriptor {
         contents: &DescriptorContents,
         authorized_clients: Option<&[OnionPublicKey]>,
     ) -> Result<Self, SealError> {
-        let contents = contents.encode(false)?;
-        Self::seal_bytes(key, day, revision, contents, authorized_clients)
-    }
-
-    /// Like [`Self::seal`], but states that the instance has stopped for good and has no streams.
-    /// A client of 0.4 ignores that, and learns from the entries' gateways that the service is absent.
-    pub fn seal_withdrawal(
-        key: &ServiceKey,
-        day: Day,
-        revision: u64,
-        contents: &DescriptorContents,
-        authorized_clients: Option<&[OnionPublicKey]>,
-    ) -> Result<Self, SealError> {
-        let contents = contents.encode(true)?;
-        Self::seal_bytes(key, day, revision, contents, authorized_clients)
+        let entries = GatewayList::try_from(contents.entries.clone())
+            .map_err(|_| SealError::TooManyEntries(contents.entries.len()))?;
+        let bytes = encode_value(&(contents.instance_key, entries, contents.is_withdrawn));
+        Self::seal_bytes(key, day, revision, bytes, authorized_clients)
     }
 
     pub(crate) fn seal_bytes(
@@ -204,6 +188,7 @@ impl ServiceDescriptor {
             } else {
                 entries.into()
             },
+            is_withdrawn,
         })
     }
 }

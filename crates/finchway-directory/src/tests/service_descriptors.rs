@@ -30,6 +30,7 @@ fn create_contents(entry_count: usize) -> DescriptorContents {
     DescriptorContents {
         instance_key: OnionKey::generate().get_public_key(),
         entries: (0..entry_count).map(create_entry).collect(),
+        is_withdrawn: false,
     }
 }
 

@@ -298,6 +298,7 @@ mod tests {
         let contents = DescriptorContents {
             instance_key: OnionPublicKey([9; 32]),
             entries: Vec::new(),
+            is_withdrawn: false,
         };
         ServiceDescriptor::seal(key, Day(1), revision, &contents, None).unwrap()
     }

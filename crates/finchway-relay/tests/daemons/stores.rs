@@ -80,6 +80,7 @@ fn create_descriptor() -> (String, ServiceDescriptor) {
     let contents = DescriptorContents {
         instance_key: OnionPublicKey([9; 32]),
         entries: Vec::new(),
+        is_withdrawn: false,
     };
     let descriptor = ServiceDescriptor::seal(&key, Day(1), 1, &contents, None).unwrap();
     (key.get_name().blind(Day(1)).to_host(), descriptor)

@@ -181,7 +181,8 @@ impl Publisher {
         let Ok(view) = self.node.get_view() else {
             return;
         };
-        let (contents, mut withdrawals) = (self.create_contents(), Vec::new());
+        let (mut contents, mut withdrawals) = (self.create_contents(), Vec::new());
+        contents.is_withdrawn = true;
         // A day can have begun during the stop, or be about to begin, before its first descriptor.
         for day in view.get_upload_days() {
             let descriptor =
@@ -191,7 +192,7 @@ impl Publisher {
                 || name.encode_revision(day, self.sequence_number),
                 ServiceDescriptor::get_revision,
             );
-            let withdrawal = ServiceDescriptor::seal_withdrawal(
+            let withdrawal = ServiceDescriptor::seal(
                 &self.state.key,
                 day,
                 revision.saturating_add(1),
@@ -234,6 +235,7 @@ impl Publisher {
         DescriptorContents {
             instance_key: self.state.instance_key.get_public_key(),
             entries: self.entries.clone(),
+            is_withdrawn: false,
         }
     }
 

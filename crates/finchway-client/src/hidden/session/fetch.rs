@@ -241,6 +241,7 @@ mod tests {
             let contents = DescriptorContents {
                 instance_key: OnionPublicKey([revision; 32]),
                 entries: Vec::new(),
+                is_withdrawn: false,
             };
             ServiceDescriptor::seal(&key, Day(1), revision.into(), &contents, clients).ok()
         };
@@ -299,6 +300,7 @@ mod tests {
         let contents = DescriptorContents {
             instance_key: OnionPublicKey([1; 32]),
             entries: Vec::new(),
+            is_withdrawn: false,
         };
         let name = key.get_name();
         let encode = |day, number| name.encode_revision(Day(day), number);
