@@ -181,6 +181,27 @@ impl PeerLink {
                 circuit_id,
                 byte_count,
             },
+            12 => {
+                let is_set = byte_count % 2 == 1;
+                match choices.choose_index(8) {
+                    0 => Frame::Activate { circuit_id },
+                    1 => Frame::Deactivate { circuit_id },
+                    2 => Frame::Readmit { circuit_id },
+                    3 => Frame::Demote { circuit_id },
+                    4 => Frame::TimeoutWarning {
+                        circuit_id,
+                        is_active: is_set,
+                    },
+                    5 => Frame::MiddleSilent {
+                        circuit_id,
+                        is_silent: is_set,
+                    },
+                    6 => Frame::DeliveryRequest,
+                    _ => Frame::Delivered {
+                        elapsed_micros: byte_count,
+                    },
+                }
+            }
             _ => return self.queue_arbitrary_cell(circuit_id, choices),
         };
         self.queue_frame(&frame);
@@ -215,7 +236,7 @@ fn choose_raw_bytes(choices: &mut Choices<'_>, is_needed: bool) -> Vec<u8> {
     if !is_needed {
         return Vec::new();
     }
-    let mut bytes = vec![choices.choose_index(16) as u8];
+    let mut bytes = vec![choices.choose_index(32) as u8];
     for _ in 0..3 {
         bytes.resize(
             bytes.len() + choices.choose_value(&[0, 0, 0, 1, 2, 4, 9]),
