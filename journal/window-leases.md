@@ -125,6 +125,8 @@ and some because the product is slower there.
 | Wait of a request behind 600 unanswered ones | 3 ms | 16 ms | One lease is 36 kB |
 | 500 simultaneous requests with small answers | 200 ms | 700 ms | Unknown answers count as large |
 
+Some of these limits hold again, or nearly; see [the restored checks](bugs/j51-j69-restored-checks.md).
+
 The test of a lost window update went with its mechanism. `failover-no-fault:loss` then had gaps of 0.59 to 1.13 s in four runs, against 0.41 and 1.40 s at 0.3.0.
 
 ## Open

@@ -179,6 +179,13 @@ mod tests {
         check_writer_is_woken(MemoryPressure::Moderate, 300_000);
     }
 
+    /// Known issue: nothing is read ahead before a reader's first step once 60% of the memory for windows is used.
+    #[test]
+    #[should_panic(expected = "the writer stayed blocked")]
+    fn a_writer_is_woken_under_memory_pressure_too() {
+        check_writer_is_woken(MemoryPressure::Moderate, 0);
+    }
+
     #[test]
     fn little_is_read_ahead_for_a_short_transfer_and_nothing_without_memory() {
         let sum_input = |input: Vec<usize>| input.into_iter().sum::<usize>();

@@ -49,6 +49,13 @@ fn assert_is_reset(mut stream: &TcpStream) {
     );
 }
 
+#[track_caller]
+fn assert_is_reset_for_stopped_exit(testnet: &Testnet, stream: &TcpStream) {
+    assert_is_reset(stream);
+    let error = testnet.fetch_client_status().latest_error.unwrap();
+    assert_contains(&error.message, "exit has stopped");
+}
+
 /// Returns the application's and the server's socket.
 fn open_connection(testnet: &Testnet) -> (TcpStream, TcpStream) {
     let (sender, receiver) = mpsc::channel();
@@ -87,9 +94,7 @@ fn firewall_that_rejects_with_icmp_resets_no_stream() {
         });
         assert_echoes(&stream, b"still open");
         kill_monitored_node(exit);
-        assert_is_reset(&stream);
-        let error = testnet.fetch_client_status().latest_error.unwrap();
-        assert_contains(&error.message, "exit has stopped");
+        assert_is_reset_for_stopped_exit(&testnet, &stream);
     });
 }
 
@@ -338,9 +343,7 @@ fn assert_survives_refusals_at_exit(is_role_removed: bool) {
         run_script("nft delete table ip fault");
         assert_echoes(&stream, b"still open");
         kill_monitored_node(exit);
-        assert_is_reset(&stream);
-        let error = testnet.fetch_client_status().latest_error.unwrap();
-        assert_contains(&error.message, "exit has stopped");
+        assert_is_reset_for_stopped_exit(&testnet, &stream);
     });
 }
 
@@ -353,14 +356,31 @@ fn kill_during_own_pause(testnet: &Testnet, far_end: &ManifestEntry) {
     kill_node(far_end);
 }
 
+/// Bounds the wait of [`kill_monitored_node`].
+#[test]
+fn exit_has_a_monitor_connection_within_a_second_of_its_link() {
+    let testnet = Testnet::start_minimal();
+    let (server, exit) = (start_echo_server(), testnet.get_node("exit0"));
+    let (stream, mut middle) = (testnet.open_stream(server), None);
+    kill_node(testnet.get_node("middle0"));
+    // A busy host slows only some attempts.
+    let is_prompt = (0..8).any(|_| {
+        drop(middle.take());
+        middle = Some(start_under(&[], "relay", testnet.get_node("middle0")));
+        assert_echoes(&stream, b"over a new link");
+        let start_time = Instant::now();
+        wait_for_monitor_connection(exit);
+        start_time.elapsed() < Duration::from_secs(1)
+    });
+    assert!(is_prompt);
+}
+
 #[test]
 fn client_learns_that_its_paused_exit_was_killed() {
     let testnet = Testnet::start_minimal();
     let stream = testnet.open_stream(start_echo_server());
     kill_during_own_pause(&testnet, testnet.get_node("exit0"));
-    assert_is_reset(&stream);
-    let error = testnet.fetch_client_status().latest_error.unwrap();
-    assert_contains(&error.message, "exit has stopped");
+    assert_is_reset_for_stopped_exit(&testnet, &stream);
 }
 
 #[test]
@@ -407,9 +427,7 @@ fn client_learns_that_its_exit_was_killed_during_its_pause() {
     let testnet = Testnet::start_minimal();
     let stream = testnet.open_stream(start_echo_server());
     kill_during_client_pause(&testnet, testnet.get_node("exit0"));
-    assert_is_reset(&stream);
-    let error = testnet.fetch_client_status().latest_error.unwrap();
-    assert_contains(&error.message, "exit has stopped");
+    assert_is_reset_for_stopped_exit(&testnet, &stream);
 }
 
 #[test]
@@ -419,9 +437,7 @@ fn client_learns_that_its_former_exit_was_killed_during_its_pause() {
     let exit = testnet.get_node("exit0");
     remove_exit_role(exit, testnet.get_node("middle0"));
     kill_during_client_pause(&testnet, exit);
-    assert_is_reset(&stream);
-    let error = testnet.fetch_client_status().latest_error.unwrap();
-    assert_contains(&error.message, "exit has stopped");
+    assert_is_reset_for_stopped_exit(&testnet, &stream);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Hidden services and their clients within the test's own process, against real relays.
 
 mod anonymity;
+mod draw_limits;
 mod limits;
 mod lost_disks;
 mod older_visitors;
@@ -46,11 +47,20 @@ impl Node {
     }
 
     fn start_with(testnet: &Testnet, name: &str, edit: impl FnOnce(&mut ClientSettings)) -> Self {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).enable_all().build().unwrap();
+        Self::start_on(runtime, testnet, name, edit)
+    }
+
+    fn start_on(
+        runtime: Runtime,
+        testnet: &Testnet,
+        name: &str,
+        edit: impl FnOnce(&mut ClientSettings),
+    ) -> Self {
         let mut settings = create_client_settings(testnet);
         edit(&mut settings);
         let data_directory = DataDirectory::open(testnet.directory.path().join(name)).unwrap();
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder.worker_threads(1).enable_all().build().unwrap();
         let client = {
             let _context = runtime.enter();
             ClientCore::start(&settings, Arc::new(data_directory))

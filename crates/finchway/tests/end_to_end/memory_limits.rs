@@ -67,6 +67,31 @@ fn a_client_refuses_streams_beyond_the_memory_of_its_cgroup() {
     });
 }
 
+/// The client need not evict a stream here. The engine's `reset_of_an_evicted_stream_survives_a_fault` forces that.
+#[test]
+fn uploads_of_a_full_client_arrive_whole_although_the_middle_is_paused_and_killed() {
+    const MESSAGE_BYTES: usize = 100_000;
+
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let (client, middle) = (testnet.get_node("client0"), testnet.get_node("middle0"));
+    edit_config(client, "max_queue_memory = '1 MiB'");
+    let _client = restart_under(&[], "client", client);
+    let (streams, _) = open_until_refused(&testnet, &server.to_string(), 200);
+    assert!(streams.len() >= 10, "{} streams", streams.len());
+    send_signal(middle.pid, rustix::process::Signal::STOP);
+    for mut stream in &streams {
+        stream.write_all(&PAYLOAD[..MESSAGE_BYTES]).unwrap();
+        stream.shutdown(std::net::Shutdown::Write).unwrap();
+    }
+    thread::sleep(Duration::from_secs(1));
+    let _middle = restart_under(&[], "relay", middle);
+    for connection in connections.iter().take(streams.len()) {
+        let (bytes, end) = read_until_end(connection);
+        assert_eq!((bytes.len(), end), (MESSAGE_BYTES, Ok(())));
+        assert!(PAYLOAD.starts_with(&bytes));
+    }
+}
+
 /// Returns the anonymous memory of the process `pid`, and that of the sockets that are connected to `port`.
 fn measure_memory(pid: u32, port: u16) -> usize {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();

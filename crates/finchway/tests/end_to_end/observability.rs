@@ -275,3 +275,20 @@ fn top_exits_without_its_terminal_and_restores_it_after_sigterm() {
         }
     }
 }
+
+#[test]
+fn status_of_an_exit_warns_while_tcp_shrink_window_is_set() {
+    const PATH: &str = "/proc/sys/net/ipv4/tcp_shrink_window";
+
+    run_in_namespaces(|| {
+        if !std::path::Path::new(PATH).exists() {
+            return eprintln!("skipped: this kernel has no {PATH}");
+        }
+        let testnet = Testnet::start_minimal();
+        for value in [1, 0] {
+            run_script(&format!("echo {value} >{PATH}"));
+            let text = create_status_command(&testnet.get_node("exit0").config).read_text();
+            assert_eq!(text.contains("tcp_shrink_window"), value == 1, "{text}");
+        }
+    });
+}

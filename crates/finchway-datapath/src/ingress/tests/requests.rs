@@ -204,7 +204,7 @@ fn streams_that_wake_together_repeatedly_build_no_queue() {
             let keys = [(); 100].map(|()| exit.send_request(20, answer_bytes));
             for _ in 0..4 {
                 let max_queue = exit.run_for(interval);
-                assert!(max_queue < 40.0, "{answer_bytes} {interval}: {max_queue}");
+                assert!(max_queue < 28.0, "{answer_bytes} {interval}: {max_queue}");
                 for key in keys {
                     let stream = &exit.streams[key];
                     assert_eq!(stream.received_bytes, stream.answer_bytes);
@@ -290,7 +290,7 @@ fn requests_to_a_server_that_never_answers_delay_no_later_request() {
         (0..600).for_each(|_| _ = exit.send_request(10, 0));
         exit.run_for(20);
         let later_key = exit.send_request(10, 0);
-        exit.run_for(16);
+        exit.run_for(8);
         assert!(!exit.is_request_held(later_key));
     });
 }
@@ -299,7 +299,7 @@ fn requests_to_a_server_that_never_answers_delay_no_later_request() {
 fn small_answers_let_more_requests_pass() {
     run_in_both_modes(|mut exit| {
         let keys = [(); 500].map(|()| exit.send_request(10, 200));
-        exit.run_for(700);
+        exit.run_for(350);
         assert!(!keys.iter().any(|&key| exit.is_request_held(key)));
     });
 }

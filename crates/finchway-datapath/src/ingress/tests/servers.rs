@@ -45,6 +45,21 @@ fn turns_stay_large_on_a_fast_downlink_while_requests_wait() {
     );
 }
 
+/// A turn costs the same CPU time whatever its size, so a low rate of leases must not multiply them.
+#[test]
+fn a_late_worker_takes_under_twice_the_turns_at_a_fiftieth_of_its_downlinks_rate() {
+    let [slow_count, fast_count] = [RATE, 50.0 * RATE].map(|lease_rate| {
+        let mut exit = create_late_exit(2);
+        exit.set_rate(lease_rate, 50.0 * RATE);
+        exit.line_rate *= 50.0;
+        count_reads(&mut exit, 900).1
+    });
+    assert!(
+        (500..2 * fast_count).contains(&slow_count),
+        "{slow_count} turns against {fast_count}"
+    );
+}
+
 #[test]
 fn a_worker_that_is_short_of_cpu_takes_its_lateness_for_no_queue() {
     let has_delays = [1, 2].map(|late_timer_count| {
@@ -69,7 +84,7 @@ fn check_long_closed_windows(mut exit: Exit, min_utilization: f64) {
     exit.circuit_rate = ENDLESS;
     let (utilization, max_queue) = exit.measure_second();
     assert!(
-        utilization > min_utilization && max_queue < 15.0,
+        utilization > min_utilization && max_queue < 10.0,
         "{utilization} {max_queue}"
     );
 }
@@ -149,19 +164,18 @@ fn a_window_that_ends_in_a_short_segment_grows_unless_turns_wait_for_the_budget(
 
 #[test]
 fn a_near_server_shares_the_line_with_distant_ones() {
-    check_near_and_distant_servers(Exit::with_privilege(true), 25.0);
-    // Without the privilege, a turn of over 7 kB opens a whole first window.
-    check_near_and_distant_servers(Exit::new(), 45.0);
+    check_near_and_distant_servers(Exit::with_privilege(true));
+    check_near_and_distant_servers(Exit::new());
 }
 
-fn check_near_and_distant_servers(mut exit: Exit, max_expected_queue: f64) {
+fn check_near_and_distant_servers(mut exit: Exit) {
     (0..8).for_each(|_| _ = exit.send_request(150, ENDLESS));
     exit.run_for(4000);
 
     let near_key = exit.send_request(1, ENDLESS);
     let (utilization, max_queue) = exit.measure_second();
     assert!(
-        utilization > 0.95 && max_queue < max_expected_queue,
+        utilization > 0.95 && max_queue < 25.0,
         "{utilization} {max_queue}"
     );
     assert!(
@@ -201,10 +215,7 @@ fn a_server_replaces_what_a_slowed_circuit_takes_from_a_large_backlog() {
         exit.run_for(20_000);
         let byte_count = exit.streams[key].received_bytes - previous_bytes;
         let fraction = byte_count as f64 / (20_000 * circuit_rate) as f64;
-        assert!(
-            (0.9..1.15).contains(&fraction),
-            "{circuit_rate}: {fraction}"
-        );
+        assert!((0.9..1.1).contains(&fraction), "{circuit_rate}: {fraction}");
     }
 }
 

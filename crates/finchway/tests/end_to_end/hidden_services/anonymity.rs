@@ -11,7 +11,7 @@ use super::*;
 const SIX_MIDDLES: &str = "--relays=18";
 
 /// Returns the relays in the layer `layer_name` of the service `name`, once the node `host` has saved them.
-fn read_layer(testnet: &Testnet, name: ServiceName, layer_name: &str) -> HashSet<Identity> {
+pub fn read_layer(testnet: &Testnet, name: ServiceName, layer_name: &str) -> HashSet<Identity> {
     let path = testnet.directory.path().join("host/vanguards.json");
     let mut members = serde_json::Value::Null;
     wait_until("the host has saved the service's relays", || {
