@@ -72,3 +72,5 @@ The runs of 30 greetings cut 0 to 15 each, so that difference is about 1.3 stand
 The released version has the same 2 s if the streams open slowly enough to avoid its congestion.
 
 **The trigger.** Near servers that speak first still take their first windows without a lease. While such streams open faster than the line carries them, running downloads stall for up to 11 s.
+
+Cost: in the table of results, `exit-downlink` without the privilege added 41 ms instead of 37, and `surge` had a gap of 671 ms instead of 610. The lock and the deferral [cut late replies](n-foreign-queue-cuts-late-replies.md).

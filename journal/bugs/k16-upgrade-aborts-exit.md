@@ -16,3 +16,5 @@ A paused thread may hold the allocator's lock, so the arguments are prepared fir
 
 **Test.** `upgrades::faults::all_other_threads_are_paused_at_execve`. Our first version looked for other threads' `epoll_wait` in a trace during a delayed `execve`.
 It passed on the old build too, so we replaced it.
+
+Cost: an upgrade is refused if a thread cannot pause within 0.75 s. The time of the pause was not measured.

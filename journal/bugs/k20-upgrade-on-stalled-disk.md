@@ -16,3 +16,5 @@ A thread that is stuck elsewhere, such as in a write to a log file, [cannot be p
 The authorities' files and the line's rates are now read through the data directory too. See `successors::successor_that_the_disk_has_not_taken_passes_to_the_next_program`.
 
 **Tests.** `upgrade_is_refused_while_a_write_stalls` and `upgrade_is_not_charged_as_a_crash` in `upgrades::faults`, and the storage crate's `paused_write_passes_to_the_next_program_even_if_the_disk_rejects_it`.
+
+Cost: not measured.

@@ -13,3 +13,5 @@ Reading the flag without the pause would leave a gap, in which another thread ha
 A reload that follows the check is raised again for the new program. An upgrade from 0.4.0 keeps the first two gaps, which are in its code.
 
 **Tests.** `signals_during_an_upgrade_reach_the_new_program` and `termination_just_before_execve_cancels_the_upgrade`, in `upgrades::faults`.
+
+Cost: with inherited streams, SIGTERM waits for the new program's start. That time was not measured.

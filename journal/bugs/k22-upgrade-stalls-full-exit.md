@@ -30,3 +30,5 @@ The first three rows add up to 1.3 s for a stream that was served first before t
 ## Test
 
 `inherited_transfers_continue_only_by_leases` covers the fix. The bug is open, and `upgrade:full-exit` is expected to fail P4.
+
+Cost: not measured by itself. By the code, inherited transfers wait for a lease where they started at once; the longest gap of `upgrade:full-exit` still fell, from 1.7 to 2.1 s to 1.2 to 1.5 s.

@@ -9,3 +9,5 @@ A second independent test then showed that one trial of another file made every 
 Only a leading `..` is resolved, since the working directory may be removed, and any other directory may be a link.
 
 **Test.** `upgrades::faults::upgrade_follows_the_symbolic_link_by_which_the_daemon_was_started`.
+
+Cost: not measured.

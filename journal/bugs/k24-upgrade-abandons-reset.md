@@ -7,3 +7,5 @@
 **Fix.** The process lists its pending confirmations from the moment of the reset, not from the task's first poll, and the handover's header has their addresses. The new program starts each again.
 
 **Test.** `upgrades::retained_state::reset_that_a_cut_has_dropped_is_still_confirmed`.
+
+Cost: not measured.

@@ -12,3 +12,5 @@ The first version also repeated a request that the daemon had closed at its own 
 We rejected the answer "an upgrade is in progress": `systemctl reload` would fail during a package's installation, and a request that is accepted just before `execve` would still get no answer.
 
 **Test.** `upgrades::faults::concurrent_commands_all_succeed`.
+
+Cost: not measured.

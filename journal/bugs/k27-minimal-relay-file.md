@@ -7,3 +7,5 @@
 **Fix.** A relay's `listen` defaults to `0.0.0.0:9001`.
 
 **Test.** `config::equivalent_files_have_the_same_effective_settings` now has a file without the key.
+
+Cost: not measured.

@@ -13,3 +13,5 @@
 A relay also leaves it after an upgrade, since release 0.4.0 did not. The start is then refused with the cause, as in the opposite order. If the daemon cannot write to the target's directory, there is no such record.
 
 **Test.** `startup_errors::target_of_a_linked_config_creates_no_second_identity`.
+
+Cost: one hidden link beside the target.

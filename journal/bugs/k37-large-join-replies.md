@@ -10,3 +10,5 @@ Counting `Created` like `Create` would also have kept the link, but would have l
 No other control frame has a length that a third party chooses: a relay passes a later hop's reply on in a cell.
 
 **Test.** `a_service_cannot_enlarge_the_reply_to_a_join`.
+
+Cost: not measured.

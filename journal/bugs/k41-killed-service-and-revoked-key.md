@@ -29,3 +29,5 @@ A wrong verdict drops accepted bytes of a service that is only offline, so the e
 | A second process on the host, which uploads the withdrawal | It would be proof, but needs the keys, the guards and a data path of its own. A supervisor that restarts the client has the same effect: the reset takes 0.9 s |
 
 **Test**, expected to fail: `stream_is_reset_soon_after_the_kill_of_its_service`.
+
+Cost: a fetch after a rejection asks every store. That traffic was not measured.

@@ -23,3 +23,5 @@ The test counted 1 to 2 drops a surge before the limit existed. We did not trace
 **What remains.** An upgrade does not save the limit, so the new program locks such a buffer.
 
 **Test.** `a_limited_first_answer_keeps_its_buffer_unlocked_until_its_turn` fails without the fix. It checks the lock, since the model's kernel drops nothing.
+
+Cost: not measured. By the code, such a buffer stays unlocked until its turn, so the kernel may enlarge it meanwhile.

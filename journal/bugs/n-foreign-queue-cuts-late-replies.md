@@ -38,3 +38,5 @@ With over about 60 transfers for each 10 Mbit/s, a queue still locks buffers and
 
 `another_programs_queue_neither_locks_buffers_nor_defers_restorations`, and `input_without_a_lease_that_fills_the_line_locks_buffers` for the second condition.
 The deferral [now takes lost segments](n-queued-bytes-look-like-silence.md).
+
+Cost: none that three seeds can show. The longest gap of `unprivileged-exit:dip` was 1.7 to 5.0 s with the fourth row, against 1.0 to 17 s; it was not measured again with the final constants.

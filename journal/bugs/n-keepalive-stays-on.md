@@ -7,3 +7,5 @@
 **Fix.** The keepalive follows its condition in both directions. A host that sleeps while its upload is blocked is still taken for gone.
 
 **Test.** `client_stops_probing_its_application_once_a_blocked_upload_has_drained`.
+
+Cost: not measured.

@@ -5,3 +5,5 @@
 **Cause.** Only streams kept a client alive. **Fix.** A service's task holds the client until its stop has ended, so dropping both handles also delivers the streams' data and the withdrawal.
 
 **Test.** `bootstrapped_clients_publish_and_reach_a_service` now drops the hosting client's handle.
+
+Cost: not measured.

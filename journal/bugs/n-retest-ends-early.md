@@ -10,3 +10,5 @@ The rate by which circuits are admitted fell back to it, so the test saw no grow
 **Result.** That seed and seven others admit every user within 3.6 to 4.4 s, with 65 to 87 refusals instead of 88 to 141.
 
 **Test.** `short_burst_at_a_higher_rate_ends_the_saturation`.
+
+Cost: not measured. By the code, a burst of 0.2 s at 130% of the saturated rate also ends a true saturation.
