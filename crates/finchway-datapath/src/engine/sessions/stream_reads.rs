@@ -38,12 +38,7 @@ impl Sessions {
                 }
                 let (input, socket) = connection.split_paced_input();
                 input.set_memory_share(context.memory.get_spare_window_bytes(Charge::default()));
-                (context.ingress.servers).release_request(
-                    input,
-                    socket,
-                    request_bytes,
-                    context.now,
-                );
+                (context.ingress.servers).release_request(input, socket, context.now);
                 self.deliver_stream_data(key, forwarder, context);
             }
         }

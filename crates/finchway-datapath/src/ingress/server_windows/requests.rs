@@ -26,9 +26,6 @@ const IDLE_DURATION: Duration = Duration::from_secs(2);
 /// Chat's answers stay below this mean, even with one download among ten of them.
 const MAX_SMALL_ANSWER_BYTES: usize = FIRST_FLIGHT_BYTES / 2;
 
-/// A longer request is an upload, which is answered only at its end and has itself been spaced by the downlink.
-const MAX_LEASED_REQUEST_BYTES: usize = 4 * 1024;
-
 /// What the default receive buffer of Linux takes from a near server without a read.
 const NEAR_WINDOW_BYTES: usize = 2 * DEFAULT_WINDOW_BYTES;
 
@@ -100,12 +97,11 @@ impl ServerWindows {
         now + (ready_at - now).saturating_sub(Duration::from_secs_f64(overdraft))
     }
 
-    /// Leases the likely answer to a held request of `request_bytes`, which may then be written.
+    /// Leases the likely answer to a held request, which may then be written.
     pub fn release_request(
         &mut self,
         input: &mut StreamInput,
         socket: &dyn SocketIo,
-        request_bytes: usize,
         now: Instant,
     ) {
         let (Some(flow), buffer) = (&mut input.flow, &mut input.buffer) else {
@@ -123,9 +119,7 @@ impl ServerWindows {
         );
         let expected_bytes =
             (self.requests.lock().predict_fraction(1.0, now) * window_bytes as f64) as usize;
-        if request_bytes <= MAX_LEASED_REQUEST_BYTES {
-            self.lease_answer(flow, expected_bytes, Some(Lessee::Request), now);
-        }
+        self.lease_answer(flow, expected_bytes, Some(Lessee::Request), now);
         match limited_bytes {
             Some(byte_count) => flow.start_answer(byte_count),
             None => self.widen_window(flow, buffer, socket, now),

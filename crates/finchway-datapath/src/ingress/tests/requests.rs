@@ -53,18 +53,6 @@ fn simultaneous_requests_on_a_new_exit_each_admit_a_first_flight() {
 }
 
 #[test]
-fn simultaneous_uploads_wait_for_no_answers() {
-    run_in_both_modes(|mut exit| {
-        exit.set_rate(500_000.0, 500_000.0);
-        exit.request_bytes = 8000;
-        let keys = [(); 50].map(|()| exit.send_request(10, 0));
-        exit.run_for(200);
-        let is_held = |key: &&StreamKey| exit.streams[**key].input.is_request_held();
-        assert_eq!(keys.iter().filter(is_held).count(), 0);
-    });
-}
-
-#[test]
 fn a_single_request_admits_a_first_flight_on_a_full_exit() {
     for rate in [RATE / 20.0, RATE] {
         run_in_both_modes(|mut exit| {
