@@ -459,3 +459,18 @@ fn a_limited_first_answer_keeps_its_buffer_unlocked_until_its_turn() {
     assert!(waiting_streams.len() > 50, "{}", waiting_streams.len());
     assert!((waiting_streams.iter()).all(|stream| !stream.wire.is_buffer_locked(0)));
 }
+
+/// The new program would otherwise lock a buffer that cannot hold its window, and drop part of the answer.
+#[test]
+fn an_upgrade_locks_no_buffer_that_a_surge_has_limited() {
+    let mut exit = Exit::with_privilege(true);
+    (0..300).for_each(|_| _ = exit.send_request(10, ENDLESS));
+    exit.run_for(200);
+    let key = exit.send_request(10, 0);
+    exit.run_for(50);
+    assert_eq!(exit.streams[key].get_buffer_size(), FIRST_WINDOW_BYTES);
+    exit.upgrade_program();
+    assert!(!exit.streams[key].wire.is_buffer_locked(0));
+    exit.run_for(500);
+    assert!(exit.streams[key].get_buffer_size() >= 2 * FIRST_WINDOW_BYTES);
+}
