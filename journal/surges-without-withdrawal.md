@@ -23,6 +23,7 @@ So 250 simultaneous requests need 3.0 s of 10 Mbit/s before the last first byte,
 
 That deletes a flow state, the split write, the deadline with its three estimates, and the second kind of held request.
 The small unlocked buffer that held a first answer to one flight now serves every request of a surge, at the size of the window that `tcpi_rcv_wnd` reports.
+An upgrade hands that size over. It used to lock the small buffer, which could drop part of an answer (`an_upgrade_locks_no_buffer_that_a_surge_has_limited`).
 
 ## Turns during a surge
 

@@ -74,3 +74,20 @@ The released version has the same 2 s if the streams open slowly enough to avoid
 **The trigger.** Near servers that speak first still take their first windows without a lease. While such streams open faster than the line carries them, running downloads stall for up to 11 s.
 
 Cost: in the table of results, `exit-downlink` without the privilege added 41 ms instead of 37, and `surge` had a gap of 671 ms instead of 610. The lock and the deferral [cut late replies](n-foreign-queue-cuts-late-replies.md).
+## One flight for servers that speak first
+
+With the privilege, a new connection now gets the [small unlocked buffer of a surge](../surges-without-withdrawal.md) while input without a lease takes a fifth of a full line.
+Without it that cannot be undone, since the smaller size lowers `rcv_ssthresh`.
+
+| The case's longest gap during and after the opens, in real time | Before | After |
+|---|--:|--:|
+| With the privilege | 4.4, 4.8 s | 1.8, 3.0 s |
+| Without | 4.8 s | 4.1 s, unchanged code |
+| Plain TCP from the exit's host | 35 s, and still growing | |
+
+We considered spacing the connections again, and refusing those beyond a bounded wait. By calculation that refuses about half of the case's 280 downloads, which now all succeed.
+
+Ten seconds later, the 280 transfers had gaps of 1.4 to 1.6 s with the privilege, as before, and of 0.5 to 1.1 s without. In virtual time they have 0.45 to 0.65 s in both modes.
+The difference is probably that merged segments let a least turn bring 3 kB.
+
+`running_downloads_move_while_the_first_flights_of_servers_that_speak_first_fit_the_line` fails without the rule.

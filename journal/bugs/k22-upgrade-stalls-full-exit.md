@@ -19,6 +19,9 @@ One run of `upgrade:full-exit`, with 250 downloads in virtual time on Linux 6.12
 
 The first three rows add up to 1.3 s for a stream that was served first before the upgrade, and is served last after it.
 
+**The second gap**, of up to 1.9 s, is the wait for a turn. A later trace shows link input at 0.6 to 1.1 MB/s from 0.5 to 2.3 s after the upgrade, against 0.12 MB/s before it. That is about 6 kB for each stream,
+probably for standbys and further builds beside the resumes. Turns get their least 12% for a second of that, and a larger share would only lengthen the queue. The clients would have to defer those builds.
+
 ## Options, none of them built
 
 | Option | Verdict |

@@ -140,12 +140,21 @@ fn servers_that_speak_first_get_no_larger_first_window_without_the_privilege() {
 #[test]
 #[should_panic(expected = "downloads have stalled")]
 fn running_downloads_move_while_servers_that_speak_first_exceed_the_line() {
-    let mut exit = Exit::new();
+    check_downloads_beside_greetings(Exit::new(), 7);
+}
+
+/// One flight for each takes half of the line, and two would exceed it.
+#[test]
+fn running_downloads_move_while_the_first_flights_of_servers_that_speak_first_fit_the_line() {
+    check_downloads_beside_greetings(Exit::with_privilege(true), 14);
+}
+
+fn check_downloads_beside_greetings(mut exit: Exit, interval_ms: usize) {
     let keys = [(); 200].map(|()| exit.send_request(10, ENDLESS));
     exit.run_for(6000);
-    open_pushing_streams(&mut exit, 300, 7);
+    open_pushing_streams(&mut exit, 2100 / interval_ms, interval_ms);
     let previous_bytes = keys.map(|key| exit.streams[key].received_bytes);
-    open_pushing_streams(&mut exit, 150, 7);
+    open_pushing_streams(&mut exit, 1050 / interval_ms, interval_ms);
     let stalled_count = (keys.into_iter().zip(previous_bytes))
         .filter(|&(key, byte_count)| exit.streams[key].received_bytes == byte_count)
         .count();
