@@ -52,6 +52,12 @@ impl BodyScanner {
         }
     }
 
+    pub fn continues_after(&self, bytes: &[u8]) -> bool {
+        let mut scanner = self.clone();
+        scanner.scan_bytes(bytes);
+        matches!(scanner.is_complete(), Ok(false))
+    }
+
     /// Returns how many of `bytes`, which follow those of earlier calls, belong to the body.
     pub fn scan_bytes(&mut self, bytes: &[u8]) -> usize {
         let mut offset = 0;

@@ -17,7 +17,7 @@ use super::{
     body::{BodyScanner, Framing},
     connection::Connection,
     head::{RequestHead, Reuse, read_head},
-    request_line::{RequestLine, find_request_line, is_proxy_request},
+    request_line::{RequestLineSearch, is_proxy_request},
 };
 use crate::request::Departure;
 
@@ -124,14 +124,19 @@ async fn forward_request(
 ) -> io::Result<()> {
     let (mut head, mut body) = (&request.bytes[..], BodyScanner::new(request.framing));
     let mut has_body_started = false;
-    let mut read_result = Ok(true);
+    let mut search = RequestLineSearch::default();
     let is_complete = loop {
-        let has_more_input = matches!(read_result, Ok(true));
-        let usable_bytes = match progress.is_close_announced.load(Relaxed) && has_more_input {
-            true => count_body_bytes(&body, input, has_body_started)?,
-            false => input.len(),
-        };
-        let length = body.scan_bytes(&input[..usable_bytes]);
+        // The application may omit the rest of its body after the response, and ignore the close.
+        if progress.is_close_announced.load(Relaxed)
+            && (!has_body_started && is_proxy_request(input)
+                || (search.find_line(input))
+                    .is_some_and(|offset| body.continues_after(&input[..offset])))
+        {
+            return Err(io::Error::other(
+                "another request has come instead of the body",
+            ));
+        }
+        let length = body.scan_bytes(input);
         has_body_started |= length > 0;
         let is_received = matches!(body.is_complete(), Ok(true));
         progress.is_request_received.store(is_received, Relaxed);
@@ -140,10 +145,9 @@ async fn forward_request(
         let _ = server.write_all(&input[..length]).await;
         input.drain(..length);
         let is_complete = body.is_complete()?;
-        if is_complete || !read_result? {
+        if is_complete || !application.read_more(input).await? {
             break is_complete;
         }
-        read_result = application.read_more(input).await;
     };
     let _ = progress.request_end.set(!server.has_failed());
     if !is_complete || (input.is_empty() && !application.read_more(input).await?) {
@@ -152,25 +156,6 @@ async fn forward_request(
         let _ = progress.next_request_start.set(());
     }
     Ok(())
-}
-
-/// After an early response, the application may omit the rest of its body, ignore the close, and send
-/// its next request. Fails in that case. Otherwise returns how many bytes of `input` cannot be one.
-fn count_body_bytes(body: &BodyScanner, input: &[u8], has_body_started: bool) -> io::Result<usize> {
-    let is_within_body = |length| {
-        let mut body = body.clone();
-        body.scan_bytes(&input[..length]);
-        matches!(body.is_complete(), Ok(false))
-    };
-    let error = || io::Error::other("another request has come instead of the body");
-    if !has_body_started && is_proxy_request(input) {
-        return Err(error());
-    }
-    match find_request_line(input) {
-        Some(RequestLine::Complete { offset }) if is_within_body(offset) => Err(error()),
-        Some(RequestLine::Partial { offset }) if is_within_body(input.len()) => Ok(offset),
-        _ => Ok(input.len()),
-    }
 }
 
 /// Forwards the bytes that have arrived before it returns an error.

@@ -6,12 +6,12 @@ use super::head::split_url;
 const TARGET_PREFIXES: [&[u8]; 2] = [b" http://", b"CONNECT "];
 const LINE_ENDS: [&[u8]; 2] = [b" HTTP/1.1\r\n", b" HTTP/1.0\r\n"];
 
-/// Bounds the bytes that wait for the rest of a partial line.
+/// Bounds the copy of a partial line.
 const MAX_TARGET_BYTES: usize = 16 * 1024;
 
 /// `offset` is that of the entry of `TARGET_PREFIXES`, since nothing marks where a method starts.
 #[derive(Debug, PartialEq, Eq)]
-pub enum RequestLine {
+enum RequestLine {
     Complete {
         offset: usize,
     },
@@ -19,6 +19,28 @@ pub enum RequestLine {
     Partial {
         offset: usize,
     },
+}
+
+/// Finds a line that spans several reads. No byte waits for that, since the server may have to answer it.
+#[derive(Default)]
+pub struct RequestLineSearch {
+    partial_line: Vec<u8>,
+}
+
+impl RequestLineSearch {
+    /// `bytes` follow those of earlier calls. Returns the line's offset in them, or 0 if it began earlier.
+    pub fn find_line(&mut self, bytes: &[u8]) -> Option<usize> {
+        let previous_length = self.partial_line.len();
+        let mut text = std::mem::take(&mut self.partial_line);
+        text.extend(bytes);
+        match find_request_line(&text)? {
+            RequestLine::Complete { offset } => {
+                return Some(offset.saturating_sub(previous_length));
+            }
+            RequestLine::Partial { offset } => self.partial_line = text.split_off(offset),
+        }
+        None
+    }
 }
 
 /// Returns whether `bytes` start with a complete request line for a proxy: `CONNECT`, or any method
@@ -32,7 +54,7 @@ pub fn is_proxy_request(bytes: &[u8]) -> bool {
 }
 
 /// Returns the first request line at any offset of `bytes`.
-pub fn find_request_line(bytes: &[u8]) -> Option<RequestLine> {
+fn find_request_line(bytes: &[u8]) -> Option<RequestLine> {
     (0..bytes.len()).find_map(|offset| {
         let target = strip_partial_prefix(&bytes[offset..], TARGET_PREFIXES)?;
         let target_bytes = target.iter().take(MAX_TARGET_BYTES);

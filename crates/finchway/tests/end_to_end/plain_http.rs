@@ -457,50 +457,36 @@ fn next_request_does_not_pass_as_an_omitted_body() {
 fn next_request_does_not_pass_as_the_rest_of_a_body() {
     let testnet = Testnet::start_minimal();
     let request_end = "/private HTTP/1.1\r\nCookie: secret\r\n\r\n";
-    // The application writes the first part, and the second once the server has `expected_start`.
-    for (first_part, expected_start, second_part, expected_rest) in [
+    // The application writes the second part once the server has the first, as in a duplex exchange.
+    for (first_part, second_part, is_request) in [
+        ("part", format!("GET http://other.test{request_end}"), true),
         (
-            "part",
-            "part",
-            format!("GET http://other.test{request_end}"),
-            None,
-        ),
-        (
-            "part",
             "part",
             format!("restPUT http://other.test{request_end}"),
-            None,
+            true,
         ),
-        ("GET http://other.test", "GET", request_end.to_owned(), None),
+        ("GET http://other.test", request_end.to_owned(), true),
         (
             "partCONN",
-            "part",
             "ECT other.test:443 HTTP/1.1\r\n\r\n".to_owned(),
-            None,
+            true,
         ),
-        ("see http://a", "see", " C".to_owned(), Some(" http://a C")),
+        ("see http://a", " C".to_owned(), false),
     ] {
         let mut exchange = start_exchange(&testnet, &format_put(1000));
         write_response(&exchange.server, 0, b"");
         read_http_head(&exchange.application).unwrap();
-        exchange
-            .application
-            .write_all(first_part.as_bytes())
-            .unwrap();
-        let mut start = vec![0; expected_start.len()];
+        let application = &mut exchange.application;
+        application.write_all(first_part.as_bytes()).unwrap();
+        let mut start = vec![0; first_part.len()];
         (&exchange.server).read_exact(&mut start).unwrap();
-        assert_eq!(start, expected_start.as_bytes());
-        exchange
-            .application
-            .write_all(second_part.as_bytes())
-            .unwrap();
-        let _ = exchange.application.shutdown(Shutdown::Write);
-        let expected_end = expected_rest.map(drop).ok_or(ErrorKind::ConnectionReset);
-        assert_receives(
-            &exchange.server,
-            expected_rest.unwrap_or_default().as_bytes(),
-            expected_end,
-        );
+        assert_eq!(start, first_part.as_bytes());
+        application.write_all(second_part.as_bytes()).unwrap();
+        let _ = application.shutdown(Shutdown::Write);
+        match is_request {
+            true => assert_receives(&exchange.server, b"", Err(ErrorKind::ConnectionReset)),
+            false => assert_receives(&exchange.server, second_part.as_bytes(), Ok(())),
+        }
     }
 }
 
