@@ -142,7 +142,7 @@ Two processes can also share descriptors. The filter reports such a `clone`, aft
 | Execute sends only once the run has created such a socket | A send that was approved before may not have fetched its descriptor yet, and `/proc` cannot prove that it has. glibc creates one for `ioctl` anyway |
 | Give the program only datagram sockets that are shut down for writing | `write` and `send` on them are not supervised, and the receiver would not see the sender's address |
 
-Details: a blocked send continues in chunks until a signal or `SO_SNDTIMEO` ends it, as `connect` does. `EPIPE` raises `SIGPIPE` in the caller's thread. A reset after a part of the data is returned instead of the count, since the socket reports it only once.
+Details: a blocked send continues in chunks until a signal or `SO_SNDTIMEO` ends it, as `connect` does. `EPIPE` raises `SIGPIPE` in the caller's thread. A socket's error after a part of the data is returned instead of the count, since the socket reports it only once. At first we did that only for a reset, and an independent model's test saw a timeout turn into an end of file (the case `aborted`).
 `SO_ZEROCOPY` is denied, because no completion would be reported. The supervisor's threads are now reused.
 
 **Tests.** `datagram_whose_address_changes_after_its_check_reaches_no_new_host_socket` was the expected failure, and now has three attacks. `send_of_a_process_with_threads_acts_as_without_a_guard` compares both mechanisms, also 8,192 sends under a signal every 0.5 ms.

@@ -110,6 +110,7 @@ fn send_of_a_process_with_threads_acts_as_without_a_guard() {
             ("batch", "3=3\n0=0\n5=5\n"),
             ("signal", "Interrupted system call\n"),
             ("timeout", "Resource temporarily unavailable\n"),
+            ("aborted", "Connection timed out\n"),
             ("closed; kill -l $?", "PIPE\n"),
         ] {
             let script = format!("./send_probe {case}");

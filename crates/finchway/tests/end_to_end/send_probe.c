@@ -1,6 +1,8 @@
 // Usage: send_probe CASE. Prints the result of sends on a socket pair, from a process with threads.
 #define _GNU_SOURCE
 #include <errno.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
@@ -67,6 +69,19 @@ static void pass_descriptor_and_credentials(void) {
     printf("%s %s\n", text, control.credentials.pid && control.credentials.uid == getuid() ? "own user" : "other user");
 }
 
+// Replaces the first socket by a TCP connection whose peer never reads, and which the kernel then aborts.
+static void connect_with_user_timeout(void) {
+    struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    int listener = socket(AF_INET, SOCK_STREAM, 0);
+    bind(listener, (void *)&address, sizeof address);
+    listen(listener, 1);
+    getsockname(listener, (void *)&address, &(socklen_t){sizeof address});
+    pair[0] = socket(AF_INET, SOCK_STREAM, 0);
+    setsockopt(pair[0], SOL_SOCKET, SO_SNDBUF, &(int){65536}, sizeof(int));
+    setsockopt(pair[0], IPPROTO_TCP, TCP_USER_TIMEOUT, &(int){300}, sizeof(int));
+    connect(pair[0], (void *)&address, sizeof address);
+}
+
 int main(int argument_count, char **arguments) {
     const char *name = arguments[1];
     for (unsigned index = 0; index < WORD_COUNT; index++) words[index] = index;
@@ -94,6 +109,7 @@ int main(int argument_count, char **arguments) {
     if (!strcmp(name, "signal")) start_timer(0, 100000);
     if (!strcmp(name, "timeout")) setsockopt(pair[0], SOL_SOCKET, SO_SNDTIMEO, &(struct timeval){0, 100000}, sizeof(struct timeval));
     if (!strcmp(name, "closed")) close(pair[1]);
+    if (!strcmp(name, "aborted")) connect_with_user_timeout();
     while (send_range(0, sizeof words) > 0) {}
     puts(strerror(errno));
 }

@@ -27,7 +27,7 @@ const CHECK_SIGNAL: Signal = Signal::SIGALRM;
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// From `linux/errno.h`. The kernel restarts the call or returns `EINTR`, by the handler's `SA_RESTART`.
-const ERESTARTSYS: i32 = 512;
+pub const ERESTARTSYS: i32 = 512;
 
 pub struct BlockingCall<'a> {
     pub socket: &'a OwnedFd,

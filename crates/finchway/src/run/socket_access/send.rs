@@ -13,7 +13,7 @@ use rustix::process::{getegid, geteuid};
 use socket2::{SockRef, Type};
 
 use super::{
-    blocking_call::BlockingCall,
+    blocking_call::{BlockingCall, ERESTARTSYS},
     system_call::{CallerMemory, MessageHeader},
 };
 
@@ -21,6 +21,17 @@ use super::{
 const STREAM_CHUNK_BYTES: usize = 256 << 10;
 /// More than the kernel can allocate for one datagram.
 const MAX_DATAGRAM_BYTES: usize = 16 << 20;
+
+/// After these, a send returns its count. They consume no error of the socket.
+const PARTIAL_SEND_ERRORS: [i32; 7] = [
+    libc::EAGAIN,
+    libc::EINTR,
+    ERESTARTSYS,
+    libc::EPIPE,
+    libc::EFAULT,
+    libc::ENOMEM,
+    libc::ENOBUFS,
+];
 
 /// Control messages in the supervisor's layout.
 #[derive(Default)]
@@ -114,9 +125,9 @@ pub fn send_message(
             .and_then(|()| send_chunk(sent_bytes))
         {
             Ok(count) => sent_bytes += count,
-            // The socket reports a reset only once. Its reader would otherwise get an end of file.
-            Err(error) if error.kind() == io::ErrorKind::ConnectionReset => return Err(error),
-            Err(_) => break,
+            Err(error) if PARTIAL_SEND_ERRORS.contains(&error.raw_os_error().unwrap_or(0)) => break,
+            // The socket reports its error only once. Its reader would otherwise get an end of file.
+            Err(error) => return Err(error),
         }
     }
     Ok(sent_bytes)
