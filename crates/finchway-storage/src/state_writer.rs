@@ -1,6 +1,7 @@
 //! Writes files in the background, and repeats a failed write until it succeeds or is superseded.
 //!
 //! Each file with unsaved content has its own thread, so a large or stalled write delays no other.
+//! If no thread can start, the caller makes one attempt itself.
 
 use std::{
     collections::BTreeMap,
@@ -36,9 +37,11 @@ pub struct PendingWrite {
     summary: Option<String>,
 }
 
+type UnsavedFiles = BTreeMap<PathBuf, UnsavedFile>;
+
 #[derive(Default)]
 struct Queue {
-    files: Mutex<BTreeMap<PathBuf, UnsavedFile>>,
+    files: Mutex<UnsavedFiles>,
     change: Condvar,
     /// Accessed only while `files` is locked.
     is_closed: AtomicBool,
@@ -87,7 +90,7 @@ impl StateWriter {
         let file = files.entry(path.clone()).or_default();
         (file.content, file.summary) = (Arc::new(content), summary);
         file.is_inherited = is_inherited;
-        self.request_attempt(&path, file);
+        self.request_attempt(&path, &mut files);
     }
 
     /// Returns the content of `path` if its [`PendingWrite`] is neither saved nor superseded.
@@ -134,8 +137,8 @@ impl StateWriter {
 
     fn flush_matching(&self, is_match: impl Fn(&Path) -> bool, timeout: Duration) -> bool {
         let mut files = self.0.files.lock();
-        for (path, file) in files.iter_mut().filter(|(path, _)| is_match(path)) {
-            self.request_attempt(path, file);
+        for path in Vec::from_iter(files.keys().filter(|path| is_match(path)).cloned()) {
+            self.request_attempt(&path, &mut files);
         }
         let is_pending = |files: &mut BTreeMap<PathBuf, UnsavedFile>| {
             files.iter().any(|(path, file)| {
@@ -177,16 +180,25 @@ impl StateWriter {
         self.flush_writes(Duration::MAX);
     }
 
-    fn request_attempt(&self, path: &Path, file: &mut UnsavedFile) {
+    fn request_attempt(&self, path: &Path, files: &mut MutexGuard<UnsavedFiles>) {
+        let Some(file) = files.get_mut(path) else {
+            return;
+        };
         file.request_count += 1;
         self.0.change.notify_all();
-        if !file.has_thread {
-            let (queue, owned_path) = (self.0.clone(), path.to_owned());
-            file.has_thread = thread::Builder::new()
-                .name("state-writer".to_owned())
-                .spawn(move || queue.write_until_saved(&owned_path))
-                .inspect_err(|error| tracing::warn!("cannot start to write {path:?}: {error}"))
-                .is_ok();
+        if std::mem::replace(&mut file.has_thread, true) {
+            return;
+        }
+        let (queue, owned_path) = (self.0.clone(), path.to_owned());
+        let result = thread::Builder::new()
+            .name("state-writer".to_owned())
+            .spawn(move || queue.write_until_saved(&owned_path, &mut queue.files.lock(), true));
+        if let Err(error) = result {
+            tracing::warn!("cannot start a thread to write {path:?}: {error}");
+            self.0.write_until_saved(path, files, false);
+            if let Some(file) = files.get_mut(path) {
+                file.has_thread = false;
+            }
         }
     }
 }
@@ -218,16 +230,16 @@ impl std::fmt::Debug for StateWriter {
 }
 
 impl Queue {
-    fn write_until_saved(&self, path: &Path) {
-        let mut files = self.files.lock();
+    /// Unless `may_wait`, it also returns at a pause, and after a failure that no further request has followed.
+    fn write_until_saved(&self, path: &Path, files: &mut MutexGuard<UnsavedFiles>, may_wait: bool) {
         let mut has_failed = false;
-        loop {
-            (self.change).wait_while(&mut files, |_| self.is_paused.load(Relaxed));
+        while may_wait || !self.is_paused.load(Relaxed) {
+            (self.change).wait_while(files, |_| self.is_paused.load(Relaxed));
             let file = files.get_mut(path).expect("only this thread removes it");
             file.is_being_written = true;
             let (content, request_count) = (file.content.clone(), file.request_count);
             let (summary, is_last_attempt) = (file.summary.clone(), file.is_last_request);
-            let (result, is_out_of_space) = MutexGuard::unlocked(&mut files, || {
+            let (result, is_out_of_space) = MutexGuard::unlocked(files, || {
                 let result = replace_file(path, &content);
                 let is_out_of_space =
                     summary.is_some_and(|summary| !update_summary(path, &summary, &result));
@@ -249,8 +261,10 @@ impl Queue {
             }
             let is_idle =
                 |files: &mut BTreeMap<_, UnsavedFile>| files[path].request_count == request_count;
-            self.change
-                .wait_while_for(&mut files, is_idle, RETRY_INTERVAL);
+            if !may_wait && is_idle(files) {
+                return;
+            }
+            self.change.wait_while_for(files, is_idle, RETRY_INTERVAL);
         }
     }
 }

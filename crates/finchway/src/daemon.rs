@@ -574,11 +574,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn blocking_work_runs_after_an_idle_time_although_no_thread_can_start() {
-        let runtimes = [1, 2].map(|worker_threads| create_runtime(worker_threads).unwrap());
-        // Tokio's default ends an idle thread after 10 s.
-        thread::sleep(Duration::from_secs(11));
+    /// Applies to the calling thread.
+    fn deny_new_threads() {
         let filter = SeccompFilter::new(
             [libc::SYS_clone, libc::SYS_clone3]
                 .map(|call| (call, Vec::new()))
@@ -588,8 +585,29 @@ mod tests {
             std::env::consts::ARCH.try_into().unwrap(),
         );
         let program = BpfProgram::try_from(filter.unwrap()).unwrap();
+        seccompiler::apply_filter(&program).unwrap();
+    }
+
+    #[test]
+    fn state_is_saved_although_no_thread_can_start() {
+        let path = tempfile::tempdir().unwrap();
+        let directory = finchway_storage::DataDirectory::open(&path).unwrap();
+        let save_state = move || {
+            deny_new_threads();
+            directory.save_state("state.json", 1, &0).unwrap();
+            directory
+        };
+        let _directory = thread::spawn(save_state).join().unwrap();
+        assert!(path.path().join("state.json").exists());
+    }
+
+    #[test]
+    fn blocking_work_runs_after_an_idle_time_although_no_thread_can_start() {
+        let runtimes = [1, 2].map(|worker_threads| create_runtime(worker_threads).unwrap());
+        // Tokio's default ends an idle thread after 10 s.
+        thread::sleep(Duration::from_secs(11));
         let run_work = move || {
-            seccompiler::apply_filter(&program).unwrap();
+            deny_new_threads();
             for runtime in runtimes {
                 for task in [(); 3].map(|()| runtime.spawn_blocking(|| ())) {
                     runtime.block_on(task).unwrap();
