@@ -24,6 +24,7 @@ use finchway_transport::{
 };
 use futures_util::FutureExt;
 use prometheus_client::registry::Registry;
+use rustix::fs::{Access, access};
 use serde::Deserialize;
 use socket2::{Domain, Socket, Type};
 use tokio::runtime;
@@ -129,6 +130,11 @@ fn run_dry_start<D: Daemon>(
         Config::<D::Config>::check_takeover(&arguments.config_path, &running_settings)
     })?;
     let path = &config.common.data_directory;
+    // Version 1 passes on no status listener, so the new program has to replace its file.
+    if arguments.handover_version == 1 {
+        access(path, Access::WRITE_OK)
+            .with_context(|| format!("cannot create the status socket in {path:?}"))?;
+    }
     let RunningDaemon { identity, details } = fetch_response(path, Request::Status)?;
     ensure!(
         load_identity_key(path)?.is_some_and(|key| key.get_identity() == identity),

@@ -442,6 +442,30 @@ fn upgrade_is_refused_if_the_streams_exceed_the_file_size_limit() {
 }
 
 #[test]
+fn check_of_version_1_rejects_a_read_only_data_directory() {
+    run_in_namespaces(|| {
+        let testnet = Testnet::start_minimal();
+        let config_path = &testnet.get_node("exit0").config;
+        let directory = config_path.with_file_name("data");
+        let config: toml::Table = fs::read_to_string(config_path).unwrap().parse().unwrap();
+        let settings = serde_json::json!({
+            "data_directory": directory,
+            "metrics_listen": config["metrics_listen"],
+            "testing_network": true,
+            "listen": [config["listen"]],
+        });
+        let mut command = create_command(FINCHWAY);
+        command
+            .args(["check-handover", "1", "relay"])
+            .arg(config_path)
+            .arg(settings.to_string());
+        command.read_output();
+        run_script(&format!("mount --bind -o ro {directory:?} {directory:?}"));
+        assert_contains(&command.read_error(1), "cannot create the status socket");
+    });
+}
+
+#[test]
 fn request_that_times_out_is_not_repeated() {
     let directory = tempfile::tempdir().unwrap();
     let config_path = directory.path().join("relay.toml");
