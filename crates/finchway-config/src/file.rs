@@ -113,7 +113,15 @@ impl ConfigFile {
         let Some(key) = table.keys().find(|key| !known_keys.contains(&key.as_str())) else {
             return Ok(());
         };
-        let lowercase_key = key.to_lowercase();
+        // The comparison takes time in proportion to the key's length.
+        let max_length = known_keys
+            .iter()
+            .map(|known| known.len())
+            .max()
+            .unwrap_or(0)
+            + MAX_TYPO_DISTANCE
+            + 1;
+        let lowercase_key = String::from_iter(key.chars().take(max_length)).to_lowercase();
         let distances = known_keys
             .iter()
             .map(|known| (strsim::osa_distance(&lowercase_key, known), known));

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use finchway_directory::NetworkView;
 use finchway_protocol::{
+    hop::HopRole,
     identity::Identity,
     service::{GatewayEntry, ListenerSecret},
 };
@@ -191,7 +192,13 @@ impl GatewayKeeper {
         for (index, route) in routes.into_iter().enumerate() {
             self.update_slot(index, route);
         }
-        has_route.then_some(()).ok_or(StreamError::NoServicePath)
+        match guards {
+            _ if has_route => Ok(()),
+            [None, None] => Err(StreamError::Unreachable {
+                role: HopRole::Guard,
+            }),
+            _ => Err(StreamError::NoServicePath),
+        }
     }
 
     /// Returns the guard of each group.

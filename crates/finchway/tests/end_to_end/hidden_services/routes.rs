@@ -6,6 +6,8 @@ use finchway_client::Isolation;
 use finchway_protocol::identity::Identity;
 use serde_json::json;
 
+use finchway_protocol::identity::IdentityKey;
+
 use super::*;
 
 /// Returns the route of each open stream, oldest first.
@@ -50,6 +52,27 @@ fn streams_to_a_service_leave_a_relay_that_is_excluded_or_denied() {
         !list_routes(&visitor)[0].contains(&relay)
     });
     visitor.assert_echoes(&mut stream, b"after");
+}
+
+#[test]
+fn service_whose_guard_is_unlisted_names_the_guard_as_its_problem() {
+    let testnet = Testnet::start(&["--relays=12"]);
+    let guard = testnet.get_node("guard0");
+    let host = Node::start_with(&testnet, "host", |settings| {
+        settings.paths.guards = vec![guard.identity]
+    });
+    let service = host.publish(&ServiceKey::generate(), start_echo_server(), None);
+    kill_node(guard);
+    reload_node(&testnet, &host, |settings| {
+        (settings.paths.guards, settings.paths.excluded_relays) =
+            (vec![IdentityKey::generate().get_identity()], Vec::new());
+    });
+    wait_until("the service has a problem", || {
+        service.get_status().problem.is_some()
+    });
+    // A shorter wait only makes the test weaker.
+    std::thread::sleep(Duration::from_secs(3));
+    assert_contains(&service.get_status().problem.unwrap(), "guard");
 }
 
 #[test]
