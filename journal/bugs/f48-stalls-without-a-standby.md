@@ -51,3 +51,11 @@ three handshakes per 16 KiB at a relay that is already full.
 A suspicion from an independent model's test. With three middles of `max_circuits` 2 or 3 and 15 streams, a guard took 27 to 30 s to drain in 3 of 4 tries. With 14, at the middles or the guards, it took under 4 s.
 Streams keep their circuit until the next one is built, and full middles admit none. No stream had a gap or was reset.
 We changed nothing: a client that gave its slot up first could lose it to another, and would stall.
+
+## Later
+
+The last guard now [leads to a reserve](n-last-guard.md) after one missed heartbeat.
+
+For full middles we found a conflict of three rules. `max_circuits` is a hard limit, a circuit must survive a pause of 2 s, and a middle must not be able to link a standby to its primary.
+So every slot is held by a circuit that may still return, and none can be free within a second.
+Counting a silent circuit as a standby from its missed heartbeat would free a slot after 0.85 s, but would tear that circuit down after a harmless pause if anybody else had taken it. We did not build that.

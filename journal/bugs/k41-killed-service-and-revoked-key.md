@@ -31,3 +31,15 @@ A wrong verdict drops accepted bytes of a service that is only offline, so the e
 **Test**, expected to fail: `stream_is_reset_soon_after_the_kill_of_its_service`.
 
 Cost: a fetch after a rejection asks every store. That traffic was not measured.
+
+### A second attempt
+
+We looked for a *last will*: a message that the service prepares, and that leaves only when it dies. The stores and visitors could verify that, whatever lies between.
+
+| Carrier | Why it fails |
+|---|---|
+| Unsent bytes in a socket, which the kernel sends at its close | `TCP_CORK` and `MSG_MORE` hold bytes for only 200 ms. A closed window holds them until the peer reads, whether or not the process lives. A corked datagram is discarded |
+| Shares at both guards, which each releases when its link closes | A link closes in the same way when a proxy on the path restarts, and the guards have no closed port to confirm it |
+| The same, with a monitor connection that detects such a proxy | Only hosts would open one, and its segment size is unencrypted. The local network would learn which clients run a service, which today only their guards do. It also fails behind NAT that changes ports |
+
+So a proof needs either a second process on the host or a signal that marks the host. Without one, a killed service and an offline one give a visitor the same observations, and a reset would drop the accepted bytes of the second.
