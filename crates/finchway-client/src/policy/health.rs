@@ -108,12 +108,14 @@ impl Health {
             breaker.record_failure(step, cause, link.is_none() || Some(component) == link, now);
         }
         self.liveness.record_failure(step, cause, now);
-        if let Cause::Build(_) = cause {
-            self.record_middle_answer(step, cause.get_refusal().is_some());
+        if cause.get_refusal().is_some() {
+            self.record_middle_answer(step, true);
         }
     }
 
-    fn record_middle_answer(&mut self, step: Step, has_answered: bool) {
+    /// Only the guard's own report shows that a middle has not answered. A later hop can make a handshake
+    /// overdue, by filling the client's line.
+    pub fn record_middle_answer(&mut self, step: Step, has_answered: bool) {
         let Some(guard) = step.from.filter(|_| step.role == HopRole::Middle) else {
             return;
         };

@@ -564,6 +564,9 @@ impl Policy {
         let may_be_unlisted = cause == Cause::Build(ExtendFailure::NotPermitted)
             && self.relays.view.is_newly_listed(&step.to);
         let is_guard_report = step == route.get_step_to(HopRole::Middle);
+        if is_guard_report && refusal.is_none() && cause != Cause::InvalidReport {
+            self.health.record_middle_answer(step, false);
+        }
         if is_guard_report && cause == Cause::Teardown {
             self.path_bias.record_delay(route, now);
         } else if is_guard_report

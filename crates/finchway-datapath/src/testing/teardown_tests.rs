@@ -246,3 +246,14 @@ fn stall_notice_replaces_the_deadline_toward_a_node_without_that_extension() {
         }
     }
 }
+
+#[test]
+fn guard_whose_old_input_still_arrives_is_not_reported_as_silent() {
+    let mut case = open_idle_stream(EXIT, 1, (200, 5_000_000));
+    // The client's line delivers the guard's bytes ever later.
+    case.network.nodes[CLIENT].max_input_bytes = Some(10);
+    get_server(&mut case).write_limit = usize::MAX;
+    run_in_steps(&mut case, 5 * SECOND / 2);
+    let changes = &case.client.circuits[0].silence_changes;
+    assert!(!changes.contains(&(HopRole::Guard, true)), "{changes:?}");
+}

@@ -109,3 +109,20 @@ fn failure_of_all_middles_of_a_path_leads_to_no_reserve() {
     assert!(simulation.streams[0].is_open);
     assert_eq!(simulation.dialed_guards.len(), 2);
 }
+
+#[test]
+fn late_handshakes_with_all_middles_lead_to_no_reserve() {
+    let (mut simulation, guard) = stop_one_guard(3, 5.0);
+    let links = (0..3).map(|index| (guard, get_identity(Role::Middle, index)));
+    simulation.link_delays = links
+        .map(|link| (link, std::time::Duration::from_secs(5)))
+        .collect();
+    for id in simulation.list_circuits_through(guard) {
+        simulation.send_event(Event::Circuit(
+            id,
+            CircuitEvent::Health(CircuitHealth::Stalled),
+        ));
+    }
+    simulation.advance_time(10.0);
+    assert_eq!(simulation.dialed_guards.len(), 2);
+}

@@ -17,6 +17,8 @@ impl Forwarder {
         let Some(is_silent) = links[link].take_overdue_change(context.now) else {
             return;
         };
+        // A later hop can fill a client's line, and must not make its guard count as silent.
+        let is_guard_silent = is_silent && links[link].is_client_link() && !links[link].has_queue();
         for key in links[link].collect_channels() {
             match self.channels[key].role {
                 Role::Forwarding(Address {
@@ -29,7 +31,7 @@ impl Forwarder {
                     };
                     context.send_command(worker, command);
                 }
-                _ => self.report_silent_hop(key, HopRole::Guard, is_silent, links, context),
+                _ => self.report_silent_hop(key, HopRole::Guard, is_guard_silent, links, context),
             }
         }
     }
