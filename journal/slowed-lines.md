@@ -42,3 +42,20 @@ In the run with 983 ms, that raised the load from 228 to 297 kB/s without any ad
   An exit now answers `busy` to such a stream, so that the client repeats it.
 - **The halved limit** after an excess applied at every relay with bulk. It lay below one client's share, and made relays refuse users for seconds after a fault's backlog (J17).
   It now applies only on a line that has slowed or has no capacity, for which it was built.
+
+## A guard that never noticed
+
+In 3 of 16 runs of `slowed-guard:fq_codel`, the guard admitted all 150 further downloads, and in two of those circuits were torn down. We logged each large change of its rate, and found three causes.
+
+| Cause | Fix |
+|---|---|
+| In every run the first fit was right, and a refit raised it from 340 to 1,100 kB/s. One link's retransmissions had three times the others' delay, so the queue passed for that link's own | A mean delay of 15 ms on the other links makes a queue shared |
+| A trial found the new rate, but only a drain told the detector of saturation. It kept the rate from before the fall, which lasts for up to a minute | A trial that ends the delay counts as a shared queue |
+| The scattered measurements never confirmed a lower capacity. When a few links held the queue 11 s later, the classifier saw light traffic on a fast line, and restored 1,500 kB/s | Four saturated seconds lower the rate that the classifier takes as known |
+
+With all three, 15 of 15 runs refused the excess, and none had a false teardown. The median of the longest gap fell from 1.2 to 1.0 s; it ranges from 0.9 to 1.5, and comes from the packets that the line drops in the first second.
+Refusals still take 20 to 90 ms, in the queue of their client's downloads.
+
+Tests: `queue_of_many_links_is_shared_although_one_of_them_waits_far_longer`, `admission_follows_a_line_whose_queue_drops_packets_early` and `a_lower_rate_is_lasting_only_after_intervals_of_its_own`.
+
+`gradual-chat:slowed` collapsed in 2 of 8 runs before these changes. In the traced one, the shaper's bucket of 3 kB hid every queue until the load rose from 73 to 93% within a second. No passive rule can act earlier than that.

@@ -32,6 +32,13 @@ impl Capacity {
         self.proven_rate = self.proven_rate.max(rate);
     }
 
+    /// Takes the `rate` of a line that stays full. Behind a queue per flow, measurements scatter too much
+    /// to confirm it, and the former rate would make any queue of a few links look like their own.
+    pub fn limit_known_rate(&mut self, rate: f64) {
+        self.measured_rate = self.measured_rate.min(rate);
+        self.proven_rate = self.proven_rate.min(rate);
+    }
+
     pub fn record_link(&mut self, link: usize, now: Instant) {
         if (self.latest_link.0.replace(link)).is_some_and(|previous| previous != link) {
             self.latest_link.1 = Some(now);

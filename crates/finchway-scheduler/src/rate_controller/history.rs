@@ -12,6 +12,8 @@ const WINDOW_COUNT: u32 = 8;
 const BATCH_SIZE: usize = 16;
 /// A standing delay shows in this many consecutive batches, which one stall of the host does not.
 const STANDING_BATCH_COUNT: usize = 3;
+/// The other links share a queue from this mean delay, however long one link's retransmissions take.
+const MIN_SHARED_QUEUE_DELAY: f64 = 0.015;
 
 /// One sample, or the mean of several.
 #[derive(Clone, Copy, Debug, Default)]
@@ -140,8 +142,8 @@ impl History {
         min_delay > fit.base_delay && excess >= 0.0
     }
 
-    /// Returns whether the other links have a third of the delay of the link that has most of it, or
-    /// `None` if they have too few samples to deny that.
+    /// Returns whether the other links have a third of the delay of the link that has most of it, or a long
+    /// one. Returns `None` if they have too few samples to deny that.
     pub fn is_queue_shared(&self, base_delay: f64) -> Option<bool> {
         let mut links = BTreeMap::<_, (f64, f64)>::new();
         for sample in &self.samples {
@@ -152,7 +154,8 @@ impl History {
             *(links.values()).max_by(|left, right| left.0.total_cmp(&right.0))?;
         let other_delay = links.values().map(|link| link.0).sum::<f64>() - top_delay;
         let other_count = self.samples.len() as f64 - top_count;
-        let is_shared = 3.0 * other_delay * top_count > top_delay.abs() * other_count;
+        let is_shared = 3.0 * other_delay * top_count > top_delay.abs() * other_count
+            || other_delay > MIN_SHARED_QUEUE_DELAY * other_count;
         (is_shared || 8.0 * other_count > top_count).then_some(is_shared)
     }
 }
@@ -165,4 +168,24 @@ fn omit_unacknowledged_bytes(samples: &[Point]) -> Vec<Point> {
         point.charged_bytes = total_bytes;
     }
     points
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn queue_of_many_links_is_shared_although_one_of_them_waits_far_longer() {
+        for (other_delay, expected) in [(0.05, true), (0.002, false)] {
+            let mut history = History::default();
+            for index in 0..48 {
+                history.insert_sample(Point {
+                    link: index % 12,
+                    delay: if index % 12 == 0 { 0.4 } else { other_delay },
+                    ..Point::default()
+                });
+            }
+            assert_eq!(history.is_queue_shared(0.0), Some(expected));
+        }
+    }
 }

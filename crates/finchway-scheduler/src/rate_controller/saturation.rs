@@ -10,6 +10,7 @@ const MIN_BLOCK_COUNT: u32 = 5;
 const MAX_RATE_RATIO: f64 = 1.3;
 /// The backlog of a short fault can saturate one interval.
 const MIN_INTERVAL_COUNT: u32 = 2;
+const LASTING_INTERVAL_COUNT: u32 = 4;
 /// The result lasts this long for each saturated interval, up to `MAX_LIFETIME`.
 const LIFETIME_PER_INTERVAL: f64 = 2.0;
 const MAX_LIFETIME: f64 = 60.0;
@@ -53,6 +54,11 @@ pub(super) struct SaturationDetector {
 impl SaturationDetector {
     pub fn get_rate(&self) -> Option<f64> {
         self.saturated_rate
+    }
+
+    /// Returns the saturated rate once it has outlasted the classifier's verdict on its queue.
+    pub fn get_lasting_rate(&self) -> Option<f64> {
+        (self.saturated_rate).filter(|_| self.saturated_interval_count >= LASTING_INTERVAL_COUNT)
     }
 
     pub fn get_suspected_rate(&self, time: f64) -> Option<SuspectedRate> {
@@ -116,6 +122,10 @@ impl SaturationDetector {
             && let Some(rate) = self.queue_rate
             && (rate / MAX_RATE_RATIO..rate * MAX_RATE_RATIO).contains(&throughput)
         {
+            // The intervals at a former rate do not make this one a lasting rate.
+            if (self.saturated_rate).is_some_and(|former| former > rate * MAX_RATE_RATIO) {
+                self.saturated_interval_count = MIN_INTERVAL_COUNT - 1;
+            }
             self.saturated_interval_count += 1;
             let lifetime = LIFETIME_PER_INTERVAL * f64::from(self.saturated_interval_count);
             self.expires_at = pacer.sent_at + lifetime.min(MAX_LIFETIME);
@@ -152,6 +162,22 @@ mod tests {
     #[test]
     fn drains_do_not_lower_the_saturated_rate() {
         assert_eq!(saturate_detector(1e6, 0.8e6).get_rate(), Some(1e6));
+    }
+
+    #[test]
+    fn a_lower_rate_is_lasting_only_after_intervals_of_its_own() {
+        let (mut detector, mut pacer) = (SaturationDetector::default(), Point::default());
+        let lasting_rates = [(1e6, 8), (2e5, 1), (2e5, 3)].map(|(rate, seconds)| {
+            detector.record_queue(rate, true);
+            for _ in 0..8 * seconds {
+                pacer.sent_at += 0.125;
+                pacer.charged_bytes += 0.125 * rate;
+                detector.record_blocked_write(pacer.sent_at);
+                detector.record_traffic(pacer);
+            }
+            detector.get_lasting_rate()
+        });
+        assert_eq!(lasting_rates, [Some(1e6), None, Some(2e5)]);
     }
 
     #[test]

@@ -13,8 +13,13 @@ const ROUND_TRIP: Duration = Duration::from_millis(20);
 const TESTED_RATE: f64 = 12.0 * MBIT;
 const MAX_THROUGHPUT: f64 = 2.0 * MBIT;
 
-/// Returns the mean rate in the last 15 of 20 s. A rate above `min_impaired_rate` meets loss and delay.
 fn measure_rate(min_impaired_rate: f64, link_count: usize, seed: u64) -> f64 {
+    run_controller(min_impaired_rate, link_count, seed).0
+}
+
+/// Returns the mean rate in the last 15 of 20 s, and the rate for admission at their end. A rate above
+/// `min_impaired_rate` meets loss and delay.
+fn run_controller(min_impaired_rate: f64, link_count: usize, seed: u64) -> (f64, Option<u64>) {
     let (mut now, mut rng) = (Instant::now(), StdRng::seed_from_u64(seed));
     let mut controller = RateController::new(now);
     controller.assume_rate(TestedRate {
@@ -47,7 +52,20 @@ fn measure_rate(min_impaired_rate: f64, link_count: usize, seed: u64) -> f64 {
         rates.push(controller.get_rate() as f64);
     }
     let late_rates = &rates[rates.len() / 4..];
-    late_rates.iter().sum::<f64>() / late_rates.len() as f64
+    let mean_rate = late_rates.iter().sum::<f64>() / late_rates.len() as f64;
+    (mean_rate, controller.get_saturated_rate())
+}
+
+#[test]
+fn admission_follows_a_line_whose_queue_drops_packets_early() {
+    for seed in 0..5 {
+        let rate = run_controller(MAX_THROUGHPUT, 12, seed).1.unwrap_or(0);
+        assert!(
+            (0.8..1.2).contains(&(rate as f64 / MAX_THROUGHPUT)),
+            "{rate}"
+        );
+        assert_eq!(run_controller(0.0, 12, seed).1, None);
+    }
 }
 
 #[test]
