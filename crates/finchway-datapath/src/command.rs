@@ -73,8 +73,8 @@ pub enum CircuitCommand {
     SendMessage(ControlMessage),
     /// Names another circuit of this client to the same far end, which then reports stalls over it.
     SetStandby(Address),
-    /// Marks a client's circuit as excess whenever it exceeds these shares.
-    LimitLowRateLoad(Box<CircuitLoad>),
+    /// Marks or demotes a client's circuit whenever it exceeds these shares.
+    LimitLowRateLoad(Box<[CircuitLoad]>),
     /// Measures the round trip of a client's finished circuit.
     Probe,
     /// Lets the circuit close once it has been without a stream for a few seconds.
@@ -185,7 +185,10 @@ pub(crate) enum WorkerCommand {
     },
     /// The circuit's other channel has been demoted.
     Demote(ChannelKey),
+    /// The channel's circuit has been marked by its client.
     MarkExcess(ChannelKey),
+    /// Like `Demote`, without telling the next hop.
+    DemoteExcess(ChannelKey),
     /// A heartbeat is overdue on or behind the circuit's other channel.
     Stall(ChannelKey),
     /// The link of the circuit's other channel is about to time out, or no longer is.

@@ -19,7 +19,7 @@ const LINK_CAPABILITY: u16 = 3;
 const STORE_CAPABILITY: u16 = 8;
 /// The relay joins the circuits of hidden services and their clients.
 const GATEWAY_CAPABILITY: u16 = 9;
-/// The relay knows the circuit purpose `Excess`.
+/// The relay knows the frame and the circuit purpose `Excess`.
 const EXCESS_CAPABILITY: u16 = 10;
 /// Versions 2 and 3, of the releases 0.2.0 and 0.3.0.
 const OUTDATED_LINK_CAPABILITIES: [u16; 2] = [1, 2];

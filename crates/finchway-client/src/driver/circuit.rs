@@ -207,8 +207,8 @@ impl CircuitTask {
             _ if role == HopRole::Exit && self.order.route.has_detour() => CircuitPurpose::Resume,
             _ if self.order.query_role.is_some_and(|last| last != role) => CircuitPurpose::Standby,
             CircuitPurpose::Resume => CircuitPurpose::Normal,
-            CircuitPurpose::Normal if matches!(role, HopRole::Middle | HopRole::Exit) => {
-                (self.hop_shares).select_purpose(self.order.route.get_relay(role))
+            CircuitPurpose::Normal if role == HopRole::Middle => {
+                (self.hop_shares).select_middle_purpose(self.order.route.get_relay(role))
             }
             purpose => purpose,
         }

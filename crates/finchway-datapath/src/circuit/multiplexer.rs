@@ -138,7 +138,7 @@ pub(crate) struct Multiplexer {
     pub path_speed: PathSpeed,
     pub token_scope: TokenScope,
     /// Present at a client if a later hop is smaller than the guard.
-    pub low_rate_load: Option<Box<CircuitLoad>>,
+    pub low_rate_load: Box<[CircuitLoad]>,
     /// At a hidden service: the keys of the end-to-end layer, until the client's first cell.
     far_end_keys: Option<Box<HopKeys>>,
 }
@@ -174,7 +174,7 @@ impl Multiplexer {
             last_stream_cell_at: now,
             path_speed: PathSpeed::default(),
             token_scope: TokenScope::default(),
-            low_rate_load: None,
+            low_rate_load: Box::default(),
             far_end_keys: None,
         }
     }

@@ -129,6 +129,9 @@ impl Engine {
                 self.forwarder
                     .demote_circuit(key, &mut self.links, &mut self.context)
             }
+            WorkerCommand::DemoteExcess(key) => {
+                self.forwarder.demote_excess_circuit(key, &mut self.context)
+            }
             WorkerCommand::MarkExcess(key) => {
                 self.forwarder
                     .mark_excess_circuit(key, &mut self.links, &mut self.context)
@@ -241,7 +244,7 @@ impl Engine {
             }
             CircuitCommand::LimitLowRateLoad(load) => {
                 if let Some(multiplexer) = self.forwarder.get_multiplexer(key) {
-                    multiplexer.low_rate_load = Some(load);
+                    multiplexer.low_rate_load = load;
                 }
             }
             CircuitCommand::Probe => {

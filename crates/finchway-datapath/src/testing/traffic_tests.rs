@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use finchway_scheduler::priority::LOW_RATE_CELL_BYTES_PER_SECOND;
+use finchway_scheduler::priority::{CircuitLoad, HopShare, ShareRule};
 
 use super::{
     application::{Application, Outcome},
@@ -549,6 +550,35 @@ fn upload_that_starts_behind_the_queue_of_another_progresses_or_is_reported() {
         case.network.servers[1].1.read_bytes > 0
             || case.client.streams[1].last_event == Some(StreamEvent::Blocked),
         "no byte of the upload has arrived after 1 s"
+    );
+}
+
+#[test]
+fn excess_mark_reaches_the_middle_and_not_the_exit() {
+    let mut case = Case::new(&mut Choices(&[]));
+    (case.client).open_stream(&mut case.network, EXIT, (1 << 20, 1 << 20));
+    get_application(&mut case).write_limit = 0;
+    case.network.server_write_limit = 0;
+    run_rounds(&mut case, 500);
+    let now = case.network.now;
+    let Address { worker, key } = case.client.streams[0].circuit.unwrap();
+    let share = HopShare::new(now);
+    let create_load = || CircuitLoad::new(ShareRule::MarkExcess, [(share.clone(), 0)], now);
+    let command = crate::CircuitCommand::LimitLowRateLoad([create_load()].into());
+    case.network.nodes[CLIENT].post_command(worker, Command::Circuit(key, command));
+    let mut other_loads = [(); 20].map(|()| create_load());
+    for _ in 0..30 {
+        for load in &mut other_loads {
+            load.record_cells(3000, case.network.now);
+        }
+        case.network.servers[0].1.write_limit += 3000;
+        run_rounds(&mut case, 100);
+    }
+    let loads = [EXIT - 1, EXIT].map(|index| case.network.nodes[index].shared.get_load());
+    assert!(loads[0].excess_rate > 10_000, "{loads:?}");
+    assert!(
+        loads[1].excess_rate == 0 && loads[1].interactive_rate > 10_000,
+        "{loads:?}"
     );
 }
 

@@ -1,7 +1,7 @@
 //! Keeps one client's low-rate circuits from filling the class and so closing a path to new users.
 //!
 //! A guard *demotes* the circuits with which a client exceeds its share: they count as bulk for a few
-//! seconds. It tells the later hops, which cannot tell clients apart. For their own uplinks, those demote
+//! seconds. It tells the later hops, which cannot tell clients apart. For its own uplink, a middle demotes
 //! the circuits that clients have [marked](super::hop_share) as *excess*. `journal/client-shares.md` has
 //! the alternatives.
 
@@ -26,10 +26,10 @@ const MAX_EXCESS_FRACTION: f64 = 0.8;
 
 /// The part of the uplink that clients' shares divide. The margin to [`MAX_LOW_RATE_PERCENT`] covers
 /// the delay of a demotion, and later hops that measure a somewhat lower capacity.
-const SHARED_FRACTION: f64 = 0.6;
+pub(super) const SHARED_FRACTION: f64 = 0.6;
 
 /// A client may have this multiple of the rate that stays free, so alone it gets 7/8 of the shared part.
-const SHARE_FACTOR: f64 = 7.0;
+pub(super) const SHARE_FACTOR: f64 = 7.0;
 
 /// Every client may run three circuits at the highest low rate, however many clients there are.
 pub(super) const MIN_CLIENT_RATE: f64 = 3.0 * LOW_RATE_CELL_BYTES_PER_SECOND as f64;

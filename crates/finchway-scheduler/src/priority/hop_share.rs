@@ -1,9 +1,7 @@
 //! A client's share of the low-rate class at a middle or exit.
 //!
 //! A guard [demotes](super::demotion) by its own uplink, and later hops cannot tell clients apart. Only
-//! the client knows which of its circuits meet at an exit, and only the exit knows its load. So the client
-//! marks its *excess* circuits, and the hop demotes those when it must.
-//! `journal/bugs/k09-client-fills-small-hop.md` has the alternatives.
+//! the client knows which of its circuits meet at a hop. `journal/excess-marks.md` has the alternatives.
 
 use std::{
     sync::Arc,
@@ -12,13 +10,17 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::demotion::{ClientLoad, DEMOTION_DURATION, MIN_CLIENT_RATE, TIME_CONSTANT};
+use super::demotion::{
+    ClientLoad, DEMOTION_DURATION, MAX_LOW_RATE_PERCENT, MIN_CLIENT_RATE, SHARE_FACTOR,
+    SHARED_FRACTION, TIME_CONSTANT,
+};
 use super::{LOW_RATE_CELL_BYTES_PER_SECOND, activity::BURST_SECONDS};
 use crate::{RateMeter, TokenBucket};
 
-/// The part of a hop's capacity that a client keeps at any load, so that six clients do not fill the class.
-/// A smaller one would show the hop more of the circuits that belong together.
-const HOP_FRACTION: f64 = 0.1;
+/// The part of a guard's uplink that a client gets when it is alone there.
+const LONE_SHARE: f64 = SHARED_FRACTION * SHARE_FACTOR / (SHARE_FACTOR + 1.0);
+/// The part of a middle's capacity that a client keeps at any load, so that six clients do not fill the class.
+const MIDDLE_SHARE: f64 = 0.1;
 
 /// A circuit is active from a burst of this size until its traffic has stayed below that rate for 8 s. At
 /// longer intervals, low-rate bursts do not fill a relay even if each of its circuits carries them.
@@ -28,6 +30,15 @@ const MAX_IDLE_BYTES_PER_SECOND: f64 = 500.0;
 /// and a surge of those ends before a demotion could help.
 const UNCOUNTED_DURATION: Duration = Duration::from_secs(1);
 
+/// What a client does with the circuits beyond its share of a hop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ShareRule {
+    /// It marks them for the middle, which demotes them if it needs the room. No later hop sees a mark.
+    MarkExcess,
+    /// It demotes them. The exit sees that, so the share is as large as the hop's limit allows.
+    Demote,
+}
+
 /// The low-rate traffic of one client's circuits through one relay. A clone shares it.
 #[derive(Clone, Debug)]
 pub struct HopShare(Arc<Mutex<ClientLoad>>);
@@ -35,6 +46,7 @@ pub struct HopShare(Arc<Mutex<ClientLoad>>);
 /// The low-rate traffic of one circuit, in both directions.
 #[derive(Debug)]
 pub struct CircuitLoad {
+    rule: ShareRule,
     /// Each with its maximum rate.
     shares: Vec<(HopShare, f64)>,
     /// No hop prioritizes more of one circuit. An exit declares the class of its cells, so without this it
@@ -45,7 +57,7 @@ pub struct CircuitLoad {
     active_since: Option<Instant>,
     /// `None` while `shares` include `bytes`.
     excess_until: Option<Instant>,
-    marked_at: Option<Instant>,
+    notified_at: Option<Instant>,
 }
 
 impl HopShare {
@@ -58,6 +70,11 @@ impl HopShare {
         Arc::strong_count(&self.0) > 1
     }
 
+    /// Returns whether a client's share of a guard with `guard_rate` could fill a hop with `hop_rate`.
+    pub fn is_needed(hop_rate: u64, guard_rate: u64) -> bool {
+        LONE_SHARE * guard_rate as f64 > (hop_rate * MAX_LOW_RATE_PERCENT) as f64 / 100.0
+    }
+
     /// Returns whether the client has recently had excess circuits through this relay.
     pub fn is_exceeded(&self, now: Instant) -> bool {
         self.0.lock().has_exceeded_share(now)
@@ -65,19 +82,27 @@ impl HopShare {
 }
 
 impl CircuitLoad {
-    /// Takes the share at each later hop, with the capacity of that hop in bytes per second.
-    pub fn new(hops: impl IntoIterator<Item = (HopShare, u64)>, now: Instant) -> Self {
+    /// Takes the share at each of the `hops`, with the capacity of that hop in bytes per second.
+    pub fn new(
+        rule: ShareRule,
+        hops: impl IntoIterator<Item = (HopShare, u64)>,
+        now: Instant,
+    ) -> Self {
         let max_rate = LOW_RATE_CELL_BYTES_PER_SECOND as f64;
-        let compute_limit =
-            |(share, rate)| (share, (HOP_FRACTION * rate as f64).max(MIN_CLIENT_RATE));
+        let fraction = match rule {
+            ShareRule::MarkExcess => MIDDLE_SHARE,
+            ShareRule::Demote => LONE_SHARE,
+        };
+        let compute_limit = |(share, rate)| (share, (fraction * rate as f64).max(MIN_CLIENT_RATE));
         Self {
+            rule,
             shares: hops.into_iter().map(compute_limit).collect(),
             allowance: TokenBucket::new(max_rate, max_rate * BURST_SECONDS, now),
             bytes: RateMeter::new(TIME_CONSTANT, now),
             idle_allowance: TokenBucket::new(MAX_IDLE_BYTES_PER_SECOND, MAX_IDLE_BYTES, now),
             active_since: None,
             excess_until: None,
-            marked_at: None,
+            notified_at: None,
         }
     }
 
@@ -91,7 +116,7 @@ impl CircuitLoad {
         }
         self.bytes.record_amount(wire_bytes as f64, now);
         let rate = self.bytes.get_rate(now);
-        // As at a guard, recent bytes change class with the circuit, or all would be marked together.
+        // As at a guard, recent bytes change class with the circuit, or all would exceed it together.
         let recent_bytes = rate * TIME_CONSTANT.as_secs_f64();
         let new_bytes = match self.excess_until {
             Some(time) if now < time => return,
@@ -110,18 +135,18 @@ impl CircuitLoad {
         self.excess_until = is_excess.then(|| now + DEMOTION_DURATION);
     }
 
-    /// Returns whether the hops must be told now that this is an excess circuit.
-    pub fn take_due_mark(&mut self, now: Instant) -> bool {
+    /// Returns the rule if the hops must be told now that this circuit exceeds a share.
+    pub fn take_due_notice(&mut self, now: Instant) -> Option<ShareRule> {
         let is_due = self.is_excess(now)
-            && (self.marked_at).is_none_or(|time| now >= time + DEMOTION_DURATION / 2);
+            && (self.notified_at).is_none_or(|time| now >= time + DEMOTION_DURATION / 2);
         if is_due {
-            self.marked_at = Some(now);
+            self.notified_at = Some(now);
         }
-        is_due
+        is_due.then_some(self.rule)
     }
 
     /// That lasts until the circuit's next cells find room in the shares: an exit sends a whole burst
-    /// before a new mark could reach it.
+    /// before a new notice could reach it.
     fn is_excess(&self, now: Instant) -> bool {
         self.excess_until.is_some() && !self.is_idle(now)
     }
@@ -148,9 +173,7 @@ mod tests {
 
     use super::*;
 
-    const HOP_RATE: u64 = 6_500_000;
-    /// A client's share is a tenth of `HOP_RATE`.
-    const PERCENT_RANGE: std::ops::Range<f64> = 7.7..12.5;
+    const HOP_RATE: u64 = 1_250_000;
     const INTERVAL: Duration = Duration::from_millis(125);
 
     /// Each circuit carries its element of `byte_counts` per [`INTERVAL`]. Returns the highest rate of
@@ -158,7 +181,8 @@ mod tests {
     fn simulate_circuits(byte_counts: &[usize], interval_count: u32) -> (f64, Vec<bool>) {
         let start_time = Instant::now();
         let share = HopShare::new(start_time);
-        let create_load = |_| CircuitLoad::new([(share.clone(), HOP_RATE)], start_time);
+        let create_load =
+            |_| CircuitLoad::new(ShareRule::Demote, [(share.clone(), HOP_RATE)], start_time);
         let mut loads = Vec::from_iter(byte_counts.iter().map(create_load));
         let (mut max_bytes, mut was_excess) = (0, vec![false; loads.len()]);
         for interval_index in 0..interval_count {
@@ -181,7 +205,7 @@ mod tests {
             let (rate, was_excess) = simulate_circuits(&byte_counts, 400);
             let percent = 100.0 * rate / HOP_RATE as f64;
             assert!(
-                PERCENT_RANGE.contains(&percent),
+                (40.0..65.0).contains(&percent),
                 "{percent}% with {circuit_count}"
             );
             assert!(!was_excess[circuit_count]);
@@ -196,7 +220,8 @@ mod tests {
         {
             let (start_time, period) = (Instant::now(), Duration::from_millis(period_ms));
             let share = HopShare::new(start_time);
-            let create_load = |_| CircuitLoad::new([(share.clone(), HOP_RATE)], start_time);
+            let create_load =
+                |_| CircuitLoad::new(ShareRule::Demote, [(share.clone(), HOP_RATE)], start_time);
             let mut loads = Vec::from_iter((0..session_count).map(create_load));
             for round_index in 0..20 {
                 let mut prioritized_bytes = 0;
@@ -208,7 +233,7 @@ mod tests {
                 let percent =
                     100.0 * prioritized_bytes as f64 / period.as_secs_f64() / HOP_RATE as f64;
                 assert!(
-                    round_index < 4 || PERCENT_RANGE.contains(&percent),
+                    round_index < 4 || (40.0..65.0).contains(&percent),
                     "{percent}% in round {round_index} of {session_count} sessions"
                 );
             }
@@ -218,7 +243,7 @@ mod tests {
     #[test]
     fn demotion_is_no_longer_renewed_once_the_circuit_is_idle() {
         let start_time = Instant::now();
-        let mut load = CircuitLoad::new([], start_time);
+        let mut load = CircuitLoad::new(ShareRule::Demote, [], start_time);
         load.record_cells(16_000, start_time);
         load.excess_until = Some(start_time + DEMOTION_DURATION);
         let is_excess = |seconds| load.is_excess(start_time + Duration::from_secs(seconds));

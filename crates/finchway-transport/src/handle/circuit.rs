@@ -215,9 +215,9 @@ impl Circuit {
         self.post_command(CircuitCommand::SetStandby(standby.address));
     }
 
-    /// Marks a client's circuit as excess whenever it exceeds the shares of `load`.
-    pub fn limit_low_rate_load(&self, load: CircuitLoad) {
-        self.post_command(CircuitCommand::LimitLowRateLoad(Box::new(load)));
+    /// Marks or demotes a client's circuit whenever it exceeds the shares of one of `loads`.
+    pub fn limit_low_rate_load(&self, loads: Box<[CircuitLoad]>) {
+        self.post_command(CircuitCommand::LimitLowRateLoad(loads));
     }
 
     /// Measures the round trip of a circuit that will not be extended. Without an answer, it stalls.

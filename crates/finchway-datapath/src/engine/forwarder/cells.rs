@@ -54,7 +54,7 @@ impl Forwarder {
     pub fn maintain_channel(&mut self, key: ChannelKey, links: &mut Links, context: &mut Context) {
         self.send_due_stall_notice(key, links, context);
         self.send_due_deadline(key, links, context);
-        self.send_due_excess_mark(key, links, context);
+        self.send_due_share_notices(key, links, context);
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };

@@ -195,7 +195,7 @@ impl Forwarder {
             multiplexer.streams.is_empty(),
             "a circuit with streams cannot change its side"
         );
-        let low_rate_load = multiplexer.low_rate_load.take();
+        let low_rate_load = std::mem::take(&mut multiplexer.low_rate_load);
         *multiplexer = Multiplexer::for_service(keys, scope, context.now);
         multiplexer.low_rate_load = low_rate_load;
     }

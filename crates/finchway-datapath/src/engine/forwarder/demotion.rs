@@ -1,8 +1,11 @@
 //! Spreads the demotion of a circuit, whose client exceeds its low-rate share at a hop, to both
 //! directions and to all later hops. Those then neither prioritize nor refuse new users for its traffic.
-//! A client's mark on an excess circuit spreads in the same way.
+//!
+//! A client's mark on an excess circuit ends at the middle, and so does the demotion that follows from it.
+//! An exit could otherwise link the sessions that are marked together.
 
-use finchway_protocol::frame::{CircuitId, Frame};
+use finchway_protocol::frame::Frame;
+use finchway_scheduler::priority::ShareRule;
 
 use super::Forwarder;
 use crate::{
@@ -19,12 +22,24 @@ impl Forwarder {
         if let Some(channel) = self.channels.get(key)
             && context.scheduler.demote_flow(channel.flow, context.now)
         {
-            let create_frame = |circuit_id| Frame::Demote { circuit_id };
-            self.propagate_class(key, WorkerCommand::Demote, create_frame, links, context);
+            self.notify_other_channel(key, WorkerCommand::Demote, context);
+            if !channel.is_inbound {
+                let circuit_id = channel.get_circuit_id();
+                links.send_control_frame(channel.link, &Frame::Demote { circuit_id }, context);
+            }
         }
     }
 
-    /// Like [`Self::demote_circuit`], for a client's mark.
+    /// Demotes both channels of a marked circuit at its middle.
+    pub fn demote_excess_circuit(&mut self, key: ChannelKey, context: &mut Context) {
+        if let Some(channel) = self.channels.get(key)
+            && context.scheduler.demote_flow(channel.flow, context.now)
+        {
+            self.notify_other_channel(key, WorkerCommand::DemoteExcess, context);
+        }
+    }
+
+    /// Marks this channel and the circuit's other one. Only a guard tells the next hop.
     pub fn mark_excess_circuit(
         &mut self,
         key: ChannelKey,
@@ -36,8 +51,11 @@ impl Forwarder {
                 .scheduler
                 .mark_excess_flow(channel.flow, context.now)
         {
-            let create_frame = |circuit_id| Frame::Excess { circuit_id };
-            self.propagate_class(key, WorkerCommand::MarkExcess, create_frame, links, context);
+            self.notify_other_channel(key, WorkerCommand::MarkExcess, context);
+            if !channel.is_inbound && context.scheduler.get_client(channel.flow).is_some() {
+                let circuit_id = channel.get_circuit_id();
+                links.send_control_frame(channel.link, &Frame::Excess { circuit_id }, context);
+            }
         }
     }
 
@@ -49,42 +67,43 @@ impl Forwarder {
         links: &mut Links,
         context: &mut Context,
     ) {
-        if let Some(load) = (self.get_multiplexer(key)).and_then(|end| end.low_rate_load.as_mut()) {
-            load.record_cells(wire_bytes, context.now);
-            self.send_due_excess_mark(key, links, context);
+        if let Some(end) = self.get_multiplexer(key) {
+            for load in &mut end.low_rate_load {
+                load.record_cells(wire_bytes, context.now);
+            }
+            self.send_due_share_notices(key, links, context);
         }
     }
 
-    /// At the circuit's client, sends a mark or renews it before it expires at the hops.
-    pub(super) fn send_due_excess_mark(
+    /// At the circuit's client, sends a mark or a demotion, or renews it before it expires at the hops.
+    pub(super) fn send_due_share_notices(
         &mut self,
         key: ChannelKey,
         links: &mut Links,
         context: &mut Context,
     ) {
-        let load = (self.get_multiplexer(key)).and_then(|end| end.low_rate_load.as_mut());
-        if load.is_some_and(|load| load.take_due_mark(context.now)) {
-            let channel = &self.channels[key];
-            let circuit_id = channel.get_circuit_id();
-            links.send_control_frame(channel.link, &Frame::Excess { circuit_id }, context);
+        let Some(channel) = self.channels.get_mut(key) else {
+            return;
+        };
+        let (link, circuit_id) = (channel.link, channel.get_circuit_id());
+        for load in (channel.get_multiplexer().into_iter()).flat_map(|end| &mut end.low_rate_load) {
+            let frame = match load.take_due_notice(context.now) {
+                Some(ShareRule::MarkExcess) => Frame::Excess { circuit_id },
+                Some(ShareRule::Demote) => Frame::Demote { circuit_id },
+                None => continue,
+            };
+            links.send_control_frame(link, &frame, context);
         }
     }
 
-    fn propagate_class(
+    fn notify_other_channel(
         &self,
         key: ChannelKey,
         create_command: fn(ChannelKey) -> WorkerCommand,
-        create_frame: fn(CircuitId) -> Frame<'static>,
-        links: &mut Links,
         context: &mut Context,
     ) {
-        let channel = &self.channels[key];
-        if let Role::Forwarding(other) = channel.role {
+        if let Role::Forwarding(other) = self.channels[key].role {
             context.send_command(other.worker, create_command(other.key));
-        }
-        if !channel.is_inbound {
-            let frame = create_frame(channel.get_circuit_id());
-            links.send_control_frame(channel.link, &frame, context);
         }
     }
 }

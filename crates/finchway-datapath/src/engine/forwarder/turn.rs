@@ -177,7 +177,9 @@ impl Forwarder {
                 context.statistics.unmetered_excess_bytes += wire_bytes;
             }
         }
-        if must_demote {
+        if must_demote && context.scheduler.is_excess(flow, now) {
+            self.demote_excess_circuit(key, context);
+        } else if must_demote {
             self.demote_circuit(key, links, context);
         }
         if turn.demand == Demand::Low {

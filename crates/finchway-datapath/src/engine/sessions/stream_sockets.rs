@@ -251,11 +251,6 @@ impl Sessions {
         if let Some(wire_bytes) = wire_bytes {
             if urgency == Urgency::Interactive {
                 context.statistics.unmetered_interactive_bytes += wire_bytes;
-                if channel
-                    .is_some_and(|channel| context.scheduler.is_excess(channel.flow, context.now))
-                {
-                    context.statistics.unmetered_excess_bytes += wire_bytes;
-                }
             }
             (context.scheduler).record_low_rate_load(flow, wire_bytes, context.now);
         }
