@@ -65,3 +65,28 @@ The first admissions of a burst that fits and of a crowd look alike, and every p
 - A burst that fits displaces bulk: the downloads' longest gap in `chat-crowd` rose from 0.26 to 0.55 s.
 - A second burst that does not fit takes the remaining room at once, and adds 50 to 80 ms for about a second.
 - A downlink that has slowed since its test, behind an uplink that has not, gets no pace.
+
+## An even ramp
+
+With 8 s of bulk before the burst instead of 5, the relay's slow meter of its load had converged, and the burst became a crowd: 376 exchanges failed. A trace showed no queue at all while the sessions waited.
+The increase of 2% applied once a second, in one step, although bulk yields to a reservation within 0.2 s.
+
+Now the limit rises evenly from shortly after a burst's first refusal, for as long as the burst fits. The table has that longer case, with one to three seeds.
+
+| Share of the capacity per second; other changes | Slowest exchange, s | Chat gains, ms |
+|---|--:|--:|
+| None | Failed | 10 |
+| 18%, and bulk yields 0.15 s of the line at the first refusal | 3.8 | 32 |
+| 30% | 3.7 | 18 |
+| 30%; an admission cancels one refusal toward a crowd; clients reset their backoff | 4.2, 2.8, 3.9 | 11, 11, 7 |
+| 50%, the same | 3.0, 3.0, 3.0 | 14, 30, 39 |
+| 50%, without the clients' change | 3.0, 2.3, 3.3 | 14, 48, 28 |
+| 80% | 3.7, 2.7, 3.6 | 73, 51, 98 |
+| 30%; leases expire by the latest limit | 2.5, 1.8, 1.7 | 11, 8, 6 |
+| 45%, the same | 2.4, 1.5, 2.4 | 31, 23, 27 |
+| That, and bulk yields at the first refusal | 2.4, 2.4, 2.5 | 33, 30, 33 |
+
+We had blamed the clients' backoff for the tail. But nine tenths of the burst started within a second, and the rest waited for leases: the first 13 were spaced over a whole second by the limit of their time, and all later ones expired behind them.
+We kept 35% and the credit for admissions, but neither the early reservation nor the clients' change. Three fresh seeds then gave 1.7, 2.6 and 2.7 s, and chat gained 7, 32 and 14 ms.
+
+The scenario's target of 1 s is still missed. At the 10 kB that a start reserves, 300 take 1.2 s of this line.

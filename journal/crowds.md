@@ -270,3 +270,26 @@ A shorter mean had gained nothing (above). Now, while the downlink holds a queue
 Those that did not move took at most 190 ms, against an idle median of 107.
 
 With the later changes to admission, the whole crowd added 38 and 86 ms with four workers, and 36 ms with two, on new seeds.
+
+## Relays that are not full
+
+The division by the cube of the use let a guard that was a quarter used admit 85 circuits in 0.25 s, where 139 fit. Its downlink overflowed for 2 s. Such a guard caused every bad run of the crowd that we traced.
+An earlier bound was taken back because bursts that fit had to wait. The [even ramp](bursts-that-fit.md#an-even-ramp) now serves those, so the increase is 2% plus a share that falls with the cube of the *free* part of the downlink.
+
+The table has chat's excess p99 in ms during the first 6 s of the crowd, in virtual time on Linux 6.12. About 12 ms of it are the idle tail.
+
+| Share at an idle line | With downloads; seeds 3 to 5 | Without downloads |
+|---|---|---|
+| Unlimited | 189, 422, 52 | 4,174, 1,678 |
+| Unlimited; bulk yields at the first refusal | 188, 299, 51 | |
+| Unlimited below a quarter of use, and steeper above | 70, 238, 45 | |
+| 40% | 44, 57, 47 | |
+| 20%; bulk yields at the first refusal | 44, 37, 56 | |
+| 30%, with padding tests | | 205, 111 |
+| 30%, and no test behind a full downlink | | 117, 90 |
+| 60%; other seeds | 42, 98, 49 | 573, 375, 427 |
+| **30% at a guard, and 60% elsewhere** | 50, 61, 41; other seeds | 139, 195, 95 |
+
+With 30% everywhere, the 40 downloads of `symmetric-relay` met 13 refusals at their middle, which waited up to 74 ms behind the first flights of the others. A crowd meets its guards first, so only they have the lower share.
+
+**P5 is still missed**, by 10 to 50 ms. The late refusals lose that time on their way *to* the guard, in the first 0.3 s.

@@ -24,3 +24,19 @@ a client's circuits, and could be forged by any client that runs a guard. A shar
 **What holds.** `max_circuits` is never exceeded at a guard or middle. At a guard, one client leaves an eighth of the capacity and reserve together. The limits and the threat model say so.
 
 **Test.** `admission::a_client_without_streams_gets_none_of_the_reserve_for_moves` is expected to fail.
+
+## No fix is possible
+
+Take any rule by which a guard or middle admits a move, and any history in which it admits one. A client can produce that history alone. It opens a stream, which costs it nothing, and then closes its own link or delays its own packets.
+The hop, the far end and every other relay then see an honest client whose guard has failed, because that is what has happened. So no evidence separates the two, even if hops could link circuits and trusted each other.
+A rule can only limit *how many* moves one client gets, which needs its identity. A guard has that and applies it. A middle would need a tag that links a client's circuits.
+
+**The harm is bounded.**
+
+| What | Bound |
+|---|---|
+| Circuits | 150% of the capacity, and never above `max_circuits` or the limit on memory |
+| Admitted circuits' progress | 2,389 bytes/s each instead of 3,584, if all are busy at once |
+| Low-rate load | A move is refused at 70% of the measured uplink, like a new user |
+| Other clients' moves | Refused at that relay, like those of a real mass move. Their streams stay open, and try the path's other two middles |
+| New users | None beyond what filling the ordinary capacity already does, which needs no lie |

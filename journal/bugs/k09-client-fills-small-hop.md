@@ -62,3 +62,12 @@ The saturated rate is now at least the queue's, and the halving ends when the li
 **Cost.** One frame every 2 to 3 s for each demoted circuit.
 
 **What remains.** Until each session has polled twice, the hop sees the whole load, and refuses others. Two busy clients, or a modified one, look to a later hop exactly like many users, whom P5 requires it to refuse.
+
+## Two clients
+
+Each of two clients kept its 52%, so together they still locked all others out: in `greedy-low-rate:short:fast-guard:two-clients`, every download and fetch failed in two of two runs.
+[Excess marks](../excess-marks.md) have replaced the client's own demotion at a middle. At an exit they would let it link sessions, so two clients still fill that.
+
+**Tests.** That scenario with `fast-exit`, `hop_without_clients_demotes_excess_flows_only_to_keep_the_low_rate_class_open` and `a_client_beyond_its_share_of_a_later_hop_is_refused_before_other_users`.
+
+Cost: an extension, a purpose and a capability. A middle can link a busy client's circuits from less traffic.
