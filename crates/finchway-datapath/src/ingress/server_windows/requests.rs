@@ -50,7 +50,7 @@ impl ServerWindows {
                 let has_paused = pause >= flow.refills.get_timeout() && !buffer.is_full();
                 let is_interactive = flow.answer_bytes <= FIRST_WINDOW_BYTES;
                 if pause >= IDLE_DURATION || (has_paused && !is_interactive) {
-                    flow.state = FlowState::RequestHeld;
+                    (flow.state, flow.has_waited) = (FlowState::RequestHeld, false);
                     self.held_count += 1;
                     self.requests.lock().push_request(HeldRequest {
                         worker: self.worker,

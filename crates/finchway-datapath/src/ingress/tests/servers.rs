@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use finchway_protocol::frame::Demand;
+
 use super::server_model::{ENDLESS, Exit, RATE};
 use crate::{
     ingress::{
@@ -445,5 +447,23 @@ fn reported_delay_defers_a_restoration_only_for_a_bounded_time() {
         assert!(count_narrow_windows(&exit) > 0);
         exit.run_for(2500);
         assert_eq!(count_narrow_windows(&exit), 0);
+    }
+}
+
+#[test]
+fn pause_between_two_answers_does_not_age_the_second() {
+    for answer_bytes in (600_000..620_000).step_by(2500) {
+        let mut exit = Exit::new();
+        exit.circuit_rate = 100;
+        let key = exit.send_request(10, answer_bytes);
+        exit.run_for(14_000);
+        assert_eq!(exit.streams[key].received_bytes, answer_bytes);
+        exit.repeat_request(key, answer_bytes);
+        exit.run_for(500);
+        let demand = exit.streams[key].demand;
+        assert!(
+            demand <= Demand::Backlogged { age_seconds: 2 },
+            "{demand:?} after an answer of {answer_bytes} bytes"
+        );
     }
 }
