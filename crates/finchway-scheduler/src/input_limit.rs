@@ -105,6 +105,11 @@ struct Queue {
     interval_count: u32,
     began_at_safe_output: bool,
     began_without_limit: bool,
+    /// The mean delay of the latest interval.
+    delay: Duration,
+    /// That delay has not fallen, although the output had been halved before. A queue of the client's own
+    /// would either drain steadily or not at all, so one that ends now was another program's.
+    has_ignored_limit: bool,
 }
 
 #[derive(Debug)]
@@ -232,7 +237,8 @@ impl InputLimit {
         if !is_delayed {
             self.end_queue(now);
         } else if interval.sample_count >= MIN_SAMPLE_COUNT {
-            self.extend_queue(output_rate.midpoint(previous_rate), now);
+            let delay = interval.compute_mean_delay().unwrap_or_default();
+            self.extend_queue(output_rate.midpoint(previous_rate), delay, now);
             self.handle_queue(input_rate, output_rate, burst_delay, now);
         } else {
             // A low output yields few samples.
@@ -316,21 +322,25 @@ impl InputLimit {
         self.trial_base_limit = None;
     }
 
-    fn extend_queue(&mut self, output_rate: f64, now: Instant) {
+    fn extend_queue(&mut self, output_rate: f64, delay: Duration, now: Instant) {
         let safe_rate = SAFE_OUTPUT_TOLERANCE * self.safe_output_rate.get_maximum(now);
         let is_retest = now < self.retest_until;
         let queue = self.queue.get_or_insert(Queue {
             interval_count: 0,
             began_at_safe_output: output_rate < safe_rate && !is_retest,
             began_without_limit: self.limit.is_infinite() && !is_retest,
+            delay,
+            has_ignored_limit: false,
         });
+        let decrease = mem::replace(&mut queue.delay, delay).saturating_sub(delay);
+        queue.has_ignored_limit = self.foreign_interval_count > 0 && decrease < MAX_TRIAL_DELAY;
         queue.interval_count = queue.interval_count.saturating_add(1);
     }
 
     fn end_queue(&mut self, now: Instant) {
         self.foreign_interval_count = 0;
         if let Some(queue) = self.queue.take()
-            && queue.began_at_safe_output
+            && (queue.began_at_safe_output || queue.has_ignored_limit)
             && queue.began_without_limit
             && self.limit.is_finite()
         {
@@ -483,9 +493,7 @@ mod tests {
         assert!(rates[120..].iter().all(|&rate| rate == DOWNLINK_RATE));
     }
 
-    /// Known issue: remove `should_panic` and the README's row once this test no longer panics.
     #[test]
-    #[should_panic(expected = "Q2: the limit outlasted the upload by 2 s")]
     fn download_that_starts_in_another_programs_queue_recovers_soon() {
         let rates = simulate_download(30, |second, _| second < 2);
         let is_recovered = rates[40..].iter().all(|&rate| rate == DOWNLINK_RATE);
