@@ -186,14 +186,21 @@ impl Service {
         self.state.get_status()
     }
 
+    /// Also waits for the upload that follows a change of the authorized clients.
     /// Has no timeout. Meanwhile, [`ServiceStatus::problem`] says what the service lacks.
     pub async fn wait_until_published(&self) {
         let mut gateways = self.state.gateways.subscribe();
         let mut publication = self.state.publication.subscribe();
-        while !self.get_status().is_published {
+        let mut clients = self.state.authorized_clients.subscribe();
+        let has_current_clients = || {
+            let clients = self.state.authorized_clients.borrow().clone();
+            self.state.publication.borrow().authorized_clients == clients
+        };
+        while !(self.get_status().is_published && has_current_clients()) {
             tokio::select! {
                 _ = gateways.changed() => {}
                 _ = publication.changed() => {}
+                _ = clients.changed() => {}
             }
         }
     }

@@ -67,6 +67,8 @@ pub struct UploadRoute {
 pub struct Publication {
     /// The entries that today's stores give to clients.
     pub entries: Vec<GatewayEntry>,
+    /// Those who can read them.
+    pub authorized_clients: Option<Vec<OnionPublicKey>>,
     pub problem: Option<String>,
 }
 
@@ -402,6 +404,7 @@ impl Publisher {
                 0 => Vec::new(),
                 _ => self.entries.clone(),
             };
+            publication.authorized_clients = self.authorized_clients.clone();
         }
         publication.problem = if edition.conflict_count > MAX_EXPECTED_CONFLICTS {
             Some("another host publishes this name, so clients reach either of the two".to_owned())

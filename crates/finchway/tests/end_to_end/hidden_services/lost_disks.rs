@@ -4,6 +4,8 @@ use std::fs;
 
 use finchway_directory::hidden::DESCRIPTOR_SIZE;
 use finchway_testnet::up::ManifestEntry;
+use futures_util::FutureExt;
+use rustix::process::Signal;
 
 use super::*;
 
@@ -77,4 +79,22 @@ fn services_are_reached_without_a_wrong_error_after_all_stores_return_with_old_d
             });
         }
     });
+}
+
+#[test]
+fn service_that_turns_public_is_published_only_after_its_upload() {
+    let (testnet, host, _visitor) = start_network();
+    let clients = vec![OnionKey::generate().get_public_key()];
+    let service = host.publish(&ServiceKey::generate(), start_echo_server(), Some(clients));
+    let stores = list_stores(&testnet);
+    stores
+        .iter()
+        .for_each(|store| send_signal(store.pid, Signal::STOP));
+    service.set_authorized_clients(None).unwrap();
+    let is_published = service.wait_until_published().now_or_never().is_some();
+    stores
+        .iter()
+        .for_each(|store| send_signal(store.pid, Signal::CONT));
+    assert!(!is_published);
+    host.run(service.wait_until_published());
 }
