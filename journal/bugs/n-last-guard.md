@@ -19,13 +19,16 @@ We rejected treating an isolated guard as down, which would serve new streams to
 | `fault-last-guard`, virtual time | Longest gap before | After |
 |---|--:|--:|
 | The last guard is paused | 3.4 s | 1.1 s |
-| It reaches no middle | Until the end | 1.1 s, with three middles |
+| It reaches no middle | Until the end | 3.3 to 3.6 s, with three middles |
 
 **Tests.** That scenario, and `pool/tests/last_guard.rs`. Its two tests of a move fail without the fix, and three others assert that no reserve is contacted.
 
 **A leak in the first version**, which an independent model's test found. A server that sent on 24 circuits at once queued a second on a line of 500 kbit/s. That made a healthy guard's heartbeat overdue, and the client contacted both reserves.
 We had forgotten that heartbeats are dated by when they were written. A guard now counts as silent only if its last input was punctual, and TCP's round trip is within 150 ms of its minimum.
 The second rule had the same flaw, since overdue handshakes counted as unreached middles. Only the guard's own reports do now, so an isolated guard is left after its links' timeout.
+
+The same test found that a service's host took these reserves too, although it promises to contact no further guard for an hour. So had the older rule for refusals, by the code.
+A host now has no reserves for resumes.
 
 **What remains.** The heartbeat takes up to 0.85 s, and then come a connection and a build. A shorter wait would have to act on a late handshake, which an exit can cause by filling the client's line.
 Streams that only receive now and then, and those to hidden services, still wait for the link's timeout. New streams get no reserve while the guard is isolated.

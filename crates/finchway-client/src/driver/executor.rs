@@ -278,6 +278,7 @@ impl Executor {
             if !batch.is_empty() && self.services.subscriber.is_outdated() {
                 pool.handle_event(Event::ListsOutdated(true), now);
             }
+            pool.set_hosting(*self.is_hosting.borrow());
             for message in batch.drain(..) {
                 self.handle_message(pool, message, now);
             }

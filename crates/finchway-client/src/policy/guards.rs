@@ -48,6 +48,8 @@ pub struct Guards {
     last_resort: Option<Identity>,
     links: HashMap<Identity, LinkState>,
     online_since: Option<Instant>,
+    /// The node runs a hidden service. Whoever floods its guards must not make it appear at another.
+    pub is_hosting: bool,
 }
 
 impl Guards {
@@ -58,6 +60,7 @@ impl Guards {
             last_resort: None,
             links: HashMap::new(),
             online_since: None,
+            is_hosting: false,
         }
     }
 
@@ -190,8 +193,9 @@ impl Guards {
     /// Returns the reserves for the resumes that the working guards refuse while a preferred one is
     /// down. They are always the same, so that no further failure or refusal selects another.
     pub fn iter_resume_reserves<'a>(&self, relays: &'a Relays) -> impl Iterator<Item = &'a Relay> {
-        let is_permitted =
-            self.may_use_reserve(relays, true) && self.iter_working(relays).next().is_some();
+        let is_permitted = !self.is_hosting
+            && self.may_use_reserve(relays, true)
+            && self.iter_working(relays).next().is_some();
         let members = self.sample.iter_identities();
         members
             .filter(|guard| {

@@ -467,6 +467,10 @@ impl Policy {
         (active_guards, self.guards.detect_outage(&self.relays))
     }
 
+    pub fn set_hosting(&mut self, is_hosting: bool) {
+        self.guards.is_hosting = is_hosting;
+    }
+
     pub fn add_substitute_guard(&mut self, reserve: Identity) {
         self.guards.add_substitute(&self.relays, reserve);
     }

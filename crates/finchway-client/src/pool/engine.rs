@@ -67,6 +67,11 @@ impl Pool {
         self.state.build_queue.set_slow_uplink_rate(rate);
     }
 
+    /// While the node runs a hidden service, no stream resumes through a reserve guard.
+    pub fn set_hosting(&mut self, is_hosting: bool) {
+        self.state.policy.set_hosting(is_hosting);
+    }
+
     /// Returns whether the client's own uplink has lately stalled its circuits.
     pub fn is_uplink_congested(&self) -> bool {
         self.state.retry_budget.is_uplink_congested(self.state.now)

@@ -126,3 +126,13 @@ fn late_handshakes_with_all_middles_lead_to_no_reserve() {
     simulation.advance_time(10.0);
     assert_eq!(simulation.dialed_guards.len(), 2);
 }
+
+#[test]
+fn host_of_a_service_contacts_no_reserve_for_its_silent_last_guard() {
+    let (mut simulation, guard) = stop_one_guard(8, 5.0);
+    simulation.pool.set_hosting(true);
+    silence_guard(&mut simulation, guard);
+    stall_stream(&mut simulation);
+    simulation.advance_time(2.0);
+    assert_eq!(simulation.dialed_guards.len(), 2);
+}
