@@ -183,7 +183,7 @@ impl PeerLink {
             },
             12 => {
                 let is_set = byte_count % 2 == 1;
-                match choices.choose_index(8) {
+                match choices.choose_index(9) {
                     0 => Frame::Activate { circuit_id },
                     1 => Frame::Deactivate { circuit_id },
                     2 => Frame::Readmit { circuit_id },
@@ -197,6 +197,7 @@ impl PeerLink {
                         is_silent: is_set,
                     },
                     6 => Frame::DeliveryRequest,
+                    7 => Frame::Excess { circuit_id },
                     _ => Frame::Delivered {
                         elapsed_micros: byte_count,
                     },
