@@ -44,14 +44,19 @@ End-to-end heartbeats would close that, for 205 Mbit/s at a relay with 25,000 ci
 
 ## Results
 
-Virtual time on Linux 6.12.
+Virtual time. The runs of nine have three seeds on three kernels, and include the day's other changes.
 
 | | Before | After |
 |---|--:|--:|
-| `delayed-client`: runs with a false teardown | 1 of 4 | 0 of 4 |
-| `collapsed-middle`: the same | 8 of 9, on other seeds | 0 of 2 |
+| `delayed-client`: runs with a false teardown | 1 of 4 | 0 of 4 on those seeds, and 0 of 9 |
+| `collapsed-middle`: the same | 8 of 9, on other seeds | 0 of 9 |
 | `degraded-relay`: false teardowns in a run | 10 to 17, on other seeds | 4, 4 |
 | `fault-behind-queue`: slowest teardown, s | Up to 4.74 | 3.9, 3.8 |
+| `fault-random-moves`, 40 s: the same | 4.07, one run | 3.47 on that seed, and 3.80 |
+| `fault-short-cuts`: added p99, ms | 5 to 6, three runs | 4, 6, 8 and 57 |
+
+The random faults hit the late case too rarely to show a gain, so the engine's tests script it. We had expected the missing probes to help `fault-short-cuts`, but its old runs no longer missed P3 either.
+With guards, middles, the exit or the client of 0.4.0 as real processes, three pauses each gave gaps of at most 0.4 s.
 
 ## Cost
 
