@@ -38,9 +38,9 @@ impl AnswerSums {
         (self.response_times).record_amount(response_time.as_secs_f64(), now);
     }
 
-    /// Returns the mean fraction, with `added_count` further answers of `added_fraction`.
-    fn compute_mean_fraction(&self, added_fraction: f64, added_count: f64, now: Instant) -> f64 {
-        (self.used_fractions.get_sum(now) + added_fraction * added_count)
+    /// Returns the mean fraction, with `added_count` further full answers.
+    fn compute_mean_fraction(&self, added_count: f64, now: Instant) -> f64 {
+        (self.used_fractions.get_sum(now) + added_count)
             / (self.answer_count.get_sum(now) + added_count)
     }
 }
@@ -100,15 +100,15 @@ impl AnswerHistory {
 
     /// Returns the fraction of its window that the next answer is likely to use, while `held_count` other
     /// requests wait. A burst of requests is not judged by earlier ones: that answer, and those that are
-    /// awaited beyond the usual number, then count as `unknown_fraction`.
-    pub fn predict_fraction(&self, unknown_fraction: f64, held_count: usize, now: Instant) -> f64 {
+    /// awaited beyond the usual number, then count as full.
+    pub fn predict_fraction(&self, held_count: usize, now: Instant) -> f64 {
         let mean_count = self.steady.response_times.get_rate(now);
         let max_count = mean_count + MAX_DEVIATION_COUNT * mean_count.sqrt();
         if (self.awaited_count + held_count) as f64 <= max_count {
-            return (self.steady).compute_mean_fraction(unknown_fraction, 1.0, now);
+            return (self.steady).compute_mean_fraction(1.0, now);
         }
         let unusual_count = self.awaited_count as f64 - self.recent.response_times.get_rate(now);
         let unknown_count = 1.0 + unusual_count.max(0.0);
-        (self.recent).compute_mean_fraction(unknown_fraction, unknown_count, now)
+        (self.recent).compute_mean_fraction(unknown_count, now)
     }
 }

@@ -16,6 +16,7 @@ use super::{
         MIN_WINDOW_BYTES, ReceiveBuffer, WINDOW_UNIT_BYTES,
     },
     refill_timer::RefillTimer,
+    request_queue::EARLY_REQUEST_COUNT,
     stream_input::STARVED_BYTES,
     window_size::WindowSize,
 };
@@ -78,6 +79,10 @@ pub(super) struct ServerFlow {
     pub grant_bytes: Option<usize>,
     /// That turn waits until this time, so that its flight meets no other.
     pub turn_at: Option<Instant>,
+    /// Counts up to [`EARLY_REQUEST_COUNT`]. A connection that another worker or program has used starts there.
+    pub request_count: usize,
+    /// That of the latest held request.
+    pub history_index: usize,
     /// The latest request has left in a surge, which is not known to have ended.
     pub is_in_surge: bool,
     /// In that surge, the stream queues for no turn before this time.
@@ -135,6 +140,8 @@ impl ServerFlow {
             peek_at: None,
             grant_bytes: None,
             turn_at: None,
+            request_count: usize::from(sample.sent_bytes > 0) * EARLY_REQUEST_COUNT,
+            history_index: 0,
             is_in_surge: false,
             deferred_until: None,
             answer_bytes: 0,

@@ -29,12 +29,18 @@ const MAX_BURST_GAP: Duration = Duration::from_millis(100);
 /// again. The last of 250 answers at 10 Mbit/s began after 5 s with 0, and after 11 s with 0.25.
 const SURGE_TURN_FRACTION: f64 = 0.15;
 
+/// A connection's first requests are held even without a pause, since a handshake or a greeting says nothing
+/// about the next answer. With TLS 1.2, the third is the application's first.
+pub(super) const EARLY_REQUEST_COUNT: usize = 3;
+
 #[derive(Debug)]
 pub(super) struct HeldRequest {
     /// The worker that has the stream `key`.
     pub worker: usize,
     pub key: StreamKey,
     pub held_at: Instant,
+    /// Selects one of [`RequestQueue::answers`].
+    pub history_index: usize,
 }
 
 /// Spacing follows a rate and never an answer, so a server that does not answer holds nothing.
@@ -42,7 +48,8 @@ pub(super) struct HeldRequest {
 pub(super) struct RequestQueue {
     /// Oldest first.
     requests: VecDeque<HeldRequest>,
-    pub answers: AnswerHistory,
+    /// The first is for requests after a pause, and each other for one of a connection's early requests.
+    pub answers: [AnswerHistory; 1 + EARLY_REQUEST_COUNT],
     /// The latest request that has left was an overdue one.
     has_released_overdue: bool,
     next_turn_at: Instant,
@@ -52,7 +59,7 @@ impl RequestQueue {
     pub fn new(now: Instant) -> Self {
         Self {
             requests: VecDeque::new(),
-            answers: AnswerHistory::new(now),
+            answers: std::array::from_fn(|_| AnswerHistory::new(now)),
             has_released_overdue: false,
             next_turn_at: now,
         }
@@ -94,10 +101,11 @@ impl RequestQueue {
         Some(self.requests.remove(index)?.key)
     }
 
-    /// See [`AnswerHistory::predict_fraction`].
-    pub fn predict_fraction(&self, unknown_fraction: f64, now: Instant) -> f64 {
+    /// See [`AnswerHistory::predict_fraction`]. Without a `history_index`, this is for the newest request.
+    pub fn predict_fraction(&self, history_index: Option<usize>, now: Instant) -> f64 {
+        let index = history_index.or(self.requests.back().map(|request| request.history_index));
         let held_count = self.requests.len().saturating_sub(1);
-        (self.answers).predict_fraction(unknown_fraction, held_count, now)
+        self.answers[index.unwrap_or(0)].predict_fraction(held_count, now)
     }
 
     /// Returns whether the answers to the held requests are likely to exceed a first flight, and would then take
@@ -106,7 +114,8 @@ impl RequestQueue {
         let wait = self.get_longest_wait(now);
         let wire_bytes = to_wire_bytes(self.requests.len() * MAX_FIRST_ANSWER_BYTES);
         wait.as_secs_f64() + wire_bytes / rate > MAX_DELAY.as_secs_f64() / 2.0
-            && (self.answers).has_downloads(now - wait, MAX_BURST_GAP, now)
+            && (self.answers.iter())
+                .any(|answers| answers.has_downloads(now - wait, MAX_BURST_GAP, now))
     }
 
     fn get_longest_wait(&self, now: Instant) -> Duration {
@@ -129,6 +138,7 @@ mod tests {
                 worker,
                 key,
                 held_at: now,
+                history_index: 0,
             });
             key
         });

@@ -15,7 +15,7 @@ use crate::{
             DEFAULT_WINDOW_BYTES, FIRST_FLIGHT_BYTES, FIRST_WINDOW_BYTES, MAX_FIRST_ANSWER_BYTES,
             ReceiveBuffer,
         },
-        request_queue::HeldRequest,
+        request_queue::{EARLY_REQUEST_COUNT, HeldRequest},
     },
     table::StreamKey,
 };
@@ -49,15 +49,21 @@ impl ServerWindows {
                 flow.refills.cancel_sample();
                 let has_paused = pause >= flow.refills.get_timeout() && !buffer.is_full();
                 let is_interactive = flow.answer_bytes <= FIRST_WINDOW_BYTES;
-                if pause >= IDLE_DURATION || (has_paused && !is_interactive) {
+                let follows_pause = pause >= IDLE_DURATION || (has_paused && !is_interactive);
+                let follows_answer =
+                    has_paused || follows_narrowed_answer || flow.has_message_ended(buffer);
+                if follows_pause || (follows_answer && flow.request_count < EARLY_REQUEST_COUNT) {
+                    flow.request_count = (flow.request_count + 1).min(EARLY_REQUEST_COUNT);
+                    flow.history_index = usize::from(!follows_pause) * flow.request_count;
                     (flow.state, flow.has_waited) = (FlowState::RequestHeld, false);
                     self.held_count += 1;
                     self.requests.lock().push_request(HeldRequest {
                         worker: self.worker,
                         key: flow.key,
                         held_at: now,
+                        history_index: flow.history_index,
                     });
-                } else if has_paused || follows_narrowed_answer || flow.has_message_ended(buffer) {
+                } else if follows_answer {
                     // Turns leave a gap for an answer like the previous one. A correction afterwards
                     // would take a round trip.
                     let expected_bytes = usize::from(self.budget.is_loaded())
@@ -90,7 +96,7 @@ impl ServerWindows {
     /// for the lease of a large one: on a slow line, that takes longer than P3 allows.
     fn compute_lease_time(&self, now: Instant) -> Instant {
         let ready_at = self.budget.compute_ready_time(Lessee::Request, now);
-        let fraction = self.requests.lock().predict_fraction(1.0, now);
+        let fraction = self.requests.lock().predict_fraction(None, now);
         let is_small = fraction * (MAX_FIRST_ANSWER_BYTES as f64) < MAX_SMALL_ANSWER_BYTES as f64;
         let overdraft =
             f64::from(is_small) * MAX_FIRST_ANSWER_BYTES as f64 / self.budget.get_rate();
@@ -117,15 +123,18 @@ impl ServerWindows {
         let window_bytes = limited_bytes.unwrap_or(
             (MAX_FIRST_ANSWER_BYTES + buffer.get_leased_memory()).min(DEFAULT_WINDOW_BYTES),
         );
-        let expected_bytes =
-            (self.requests.lock().predict_fraction(1.0, now) * window_bytes as f64) as usize;
+        let expected_bytes = (self
+            .requests
+            .lock()
+            .predict_fraction(Some(flow.history_index), now)
+            * window_bytes as f64) as usize;
         self.lease_answer(flow, expected_bytes, Some(Lessee::Request), now);
         match limited_bytes {
             Some(byte_count) => flow.start_answer(byte_count),
             None => self.widen_window(flow, buffer, socket, now),
         }
         flow.is_in_surge = is_surge;
-        self.requests.lock().answers.record_request();
+        self.requests.lock().answers[flow.history_index].record_request();
         flow.state = FlowState::AwaitingResponse {
             released_at: now,
             window_bytes,
@@ -143,7 +152,7 @@ impl ServerWindows {
         (released_at, window_bytes): (Instant, usize),
         now: Instant,
     ) {
-        (self.requests.lock().answers).record_download(released_at, now);
+        (self.requests.lock().answers[flow.history_index]).record_download(released_at, now);
         if !self.budget.is_measured()
             && now - released_at < flow.refills.get_min_rtt() + MAX_UNQUEUED_FLIGHT_DELAY
             && self.has_backlog(now)
@@ -188,7 +197,7 @@ impl ServerWindows {
             } else {
                 flow.answer_bytes as f64 / window_bytes as f64
             };
-            let answers = &mut self.requests.lock().answers;
+            let answers = &mut self.requests.lock().answers[flow.history_index];
             answers.record_answer(fraction, released_at, now);
             if flow.answer_bytes < FIRST_FLIGHT_BYTES {
                 answers.record_reply(now);

@@ -474,3 +474,35 @@ fn an_upgrade_locks_no_buffer_that_a_surge_has_limited() {
     exit.run_for(500);
     assert!(exit.streams[key].get_buffer_size() >= 2 * FIRST_WINDOW_BYTES);
 }
+
+/// A line that overflows cuts the replies of servers that close with unread input.
+#[test]
+fn requests_that_follow_a_greeting_or_a_handshake_build_no_queue() {
+    for (greeting_bytes, answer_sizes) in [
+        (11, &[40_000][..]),
+        (0, &[3000, 40_000]),
+        (0, &[3000, 50, 40_000]),
+    ] {
+        run_in_both_modes(|mut exit| {
+            let mut streams = [(); 160].map(|()| (exit.open_stream(10), answer_sizes.iter()));
+            for (key, _) in &streams {
+                exit.streams[*key].answer_bytes = greeting_bytes;
+                exit.streams[*key].fill_window(exit.now);
+            }
+            for _ in 0..4000 {
+                for (key, sizes) in &mut streams {
+                    let stream = &exit.streams[*key];
+                    if stream.received_bytes == stream.answer_bytes
+                        && !exit.is_request_held(*key)
+                        && let Some(&byte_count) = sizes.next()
+                    {
+                        exit.repeat_request(*key, byte_count);
+                    }
+                }
+                let max_queue = exit.run_for(1);
+                assert!(max_queue < 40.0, "{answer_sizes:?}: {max_queue} ms");
+            }
+            assert!(streams.iter().all(|(_, sizes)| sizes.len() == 0));
+        });
+    }
+}
