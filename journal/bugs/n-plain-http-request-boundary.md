@@ -29,7 +29,7 @@ Dropping every late body would cut the uploads of servers that answer first. A r
 
 An independent model's test found that a `CONNECT` in place of the omitted body still reached the previous server, since only `http://` URLs were recognized. It is now reset too, and the same test covers it.
 
-**After a part of the body.** The next request can start at any offset of a read, since the proxy may still be behind on the upload. Once the close is announced, the proxy therefore searches the rest of the body for ` http://TARGET HTTP/1.x` or `CONNECT TARGET HTTP/1.x` with its CRLF.
+**After a part of the body.** The next request can start at any offset of a read, since the proxy may still be behind on the upload. Once the close is announced, the proxy therefore searches the rest of the body for ` http://TARGET HTTP/1.x` or `CONNECT TARGET HTTP/1.x` and the end of that line. At first it knew fewer forms than the proxy serves, and an independent model's test passed with `HTTP://`, UTF-8, a long URL and a bare LF.
 Our first version kept back the end of a read that could be the start of such a line. An independent model's test showed that a duplex exchange then hangs at any piece that ends with a space. The proxy now forwards those bytes, and remembers them. Checking only the start of each read would have missed a request that arrives together with body bytes.
 Holding a suspect rest until the body proves complete fails for the usual case, a repeated `PUT` that is longer than any buffer.
 

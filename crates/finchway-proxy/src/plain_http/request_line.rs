@@ -1,13 +1,16 @@
 //! Recognizes a request for the proxy among bytes that should be the body of the previous one.
 
 use super::head::split_url;
+use crate::http::MAX_HEAD_BYTES;
 
 /// What precedes the rest of the target. Other methods than `CONNECT` have an absolute URL.
 const TARGET_PREFIXES: [&[u8]; 2] = [b" http://", b"CONNECT "];
-const LINE_ENDS: [&[u8]; 2] = [b" HTTP/1.1\r\n", b" HTTP/1.0\r\n"];
-
-/// Bounds the copy of a partial line.
-const MAX_TARGET_BYTES: usize = 16 * 1024;
+const LINE_ENDS: [&[u8]; 4] = [
+    b" HTTP/1.1\r",
+    b" HTTP/1.0\r",
+    b" HTTP/1.1\n",
+    b" HTTP/1.0\n",
+];
 
 /// `offset` is that of the entry of `TARGET_PREFIXES`, since nothing marks where a method starts.
 #[derive(Debug, PartialEq, Eq)]
@@ -57,9 +60,9 @@ pub fn is_proxy_request(bytes: &[u8]) -> bool {
 fn find_request_line(bytes: &[u8]) -> Option<RequestLine> {
     (0..bytes.len()).find_map(|offset| {
         let target = strip_partial_prefix(&bytes[offset..], TARGET_PREFIXES)?;
-        let target_bytes = target.iter().take(MAX_TARGET_BYTES);
+        let target_bytes = target.iter().take(MAX_HEAD_BYTES);
         let line_end = &target[target_bytes
-            .take_while(|byte| byte.is_ascii_graphic())
+            .take_while(|byte| byte.is_ascii_graphic() || !byte.is_ascii())
             .count()..];
         strip_partial_prefix(line_end, LINE_ENDS)?;
         Some(match line_end.len() >= LINE_ENDS[0].len() {
@@ -70,12 +73,15 @@ fn find_request_line(bytes: &[u8]) -> Option<RequestLine> {
 }
 
 /// Also accepts `bytes` that end within one of `prefixes`.
-fn strip_partial_prefix<'a>(bytes: &'a [u8], prefixes: [&[u8]; 2]) -> Option<&'a [u8]> {
+fn strip_partial_prefix<'a, const COUNT: usize>(
+    bytes: &'a [u8],
+    prefixes: [&[u8]; COUNT],
+) -> Option<&'a [u8]> {
     let is_match = |prefix: &&[u8]| {
         prefix
             .iter()
             .zip(bytes)
-            .all(|(first, second)| first == second)
+            .all(|(first, second)| first.eq_ignore_ascii_case(second))
     };
     let prefix = prefixes.into_iter().find(is_match)?;
     Some(bytes.get(prefix.len()..).unwrap_or_default())
@@ -88,8 +94,9 @@ mod tests {
     #[test]
     fn line_is_found_wherever_its_input_ends() {
         for (text, offset) in [
-            ("a b\nxxGET http://other.test/a?b HTTP/1.1\r\n", 9),
-            ("a b\nxxCONNECT other.test:443 HTTP/1.0\r\n", 6),
+            ("a b\nxxGET http://other.test/a?b HTTP/1.1\r", 9),
+            ("GET HTTP://other.test/café HTTP/1.1\n", 3),
+            ("a b\nxxCONNECT other.test:443 HTTP/1.0\r", 6),
         ] {
             for length in offset + 1..text.len() {
                 let line = find_request_line(&text.as_bytes()[..length]);
@@ -102,7 +109,7 @@ mod tests {
 
     #[test]
     fn text_that_only_resembles_a_line_is_none() {
-        let long_url = format!(" http://{}", "x".repeat(MAX_TARGET_BYTES + 1));
+        let long_url = format!(" http://{}", "x".repeat(MAX_HEAD_BYTES + 1));
         for text in [
             "\"GET http://other.test/ HTTP/1.1\" 200\n",
             "GET /path HTTP/1.1\r\n",

@@ -465,6 +465,16 @@ fn next_request_does_not_pass_as_the_rest_of_a_body() {
             format!("restPUT http://other.test{request_end}"),
             true,
         ),
+        (
+            "part",
+            format!("GET HTTP://other.test/café{request_end}").replace('\r', ""),
+            true,
+        ),
+        (
+            "part",
+            format!("GET http://other.test/{}{request_end}", "x".repeat(900)),
+            true,
+        ),
         ("GET http://other.test", request_end.to_owned(), true),
         (
             "partCONN",
