@@ -134,7 +134,7 @@ The third variant is back, with both reasons for its removal answered.
 The first row rests on our reading of `seccomp_do_user_notification`. Only Linux 7.3 was run, which has no such race. The second filter has a unit test.
 
 The kernel still executes the send of a process with one thread on any socket but a Unix datagram one, since nothing can replace that descriptor. Chromium's zygote needs that, for its process ID in `SCM_CREDENTIALS`.
-Two processes can also share descriptors. The filter reports such a `clone`, after which all sends of the run are executed, and it denies `clone3`, whose flags it cannot read.
+Two processes can also share descriptors. The filter reports such a `clone`, and all sends of the run are executed while its caller lives. It denies `clone3`, whose flags it cannot read.
 
 | Not built | Why |
 |---|---|
@@ -158,6 +158,18 @@ Cost: in microseconds, in three alternating runs on three cores of an overloaded
 | A datagram to a path | 157 to 167 | 419 to 460 |
 
 Receivers of an executed send see the supervisor's process ID, and a netlink message that names a descriptor fails.
+
+An independent model's test of the executed sends found five more regressions:
+
+| Find | Fix |
+|---|---|
+| After LeakSanitizer's `clone`, all sends were executed for the rest of the run, so Chromium hung | That lasts only while the cloning process lives, unless it clones twice (the case `shared_table`). `kcmp` with every process would race with their exits |
+| A signal shortened a non-blocking send between two chunks, and an edge-triggered program hung | A signal ends only a send that has had to wait |
+| An idle thread kept the caller's root, so `umount` failed | It returns to its own root and network namespace |
+| Root's `SCM_CREDENTIALS` for another user named root | Only the process ID is replaced for root |
+| 100 blocked sends took 43% of a core | The interval between checks for a signal grows to 250 ms |
+
+Only the first has a test of ours.
 
 ## A socket that is brought into an allowed directory
 

@@ -8,6 +8,7 @@ mod bound_files;
 mod caller;
 mod filter;
 mod send;
+mod shared_tables;
 mod supervisor;
 mod system_call;
 

@@ -89,7 +89,6 @@ fn datagram_whose_address_changes_after_its_check_reaches_no_new_host_socket() {
     let mut shell = Shell::start(&testnet, &["--allow-mounts"]);
     shell.execute(":");
     bind_host_socket(&testnet, "host");
-    // The last one makes the supervisor execute all later sends.
     for method in ["send_race", "descriptor_race", "process_race"] {
         assert_eq!(
             shell.execute(&format!("./probe {method} host")),
@@ -111,6 +110,7 @@ fn send_of_a_process_with_threads_acts_as_without_a_guard() {
             ("signal", "Interrupted system call\n"),
             ("timeout", "Resource temporarily unavailable\n"),
             ("aborted", "Connection timed out\n"),
+            ("shared_table; ./send_probe process_id", "own process\n"),
             ("closed; kill -l $?", "PIPE\n"),
         ] {
             let script = format!("./send_probe {case}");

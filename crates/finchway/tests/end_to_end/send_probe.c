@@ -4,11 +4,13 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <pthread.h>
+#include <sched.h>
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/socket.h>
 #include <sys/time.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #define WORD_COUNT (1 << 20)
@@ -82,10 +84,23 @@ static void connect_with_user_timeout(void) {
     connect(pair[0], (void *)&address, sizeof address);
 }
 
+static int return_at_once(void *unused) { return 0; }
+
+// Prints whether the kernel itself has executed a send of this process, which has one thread.
+static void compare_process_id(void) {
+    setsockopt(pair[1], SOL_SOCKET, SO_PASSCRED, &(int){1}, sizeof(int));
+    send_range(0, 3);
+    struct { struct cmsghdr header; struct ucred credentials; } control = {0};
+    recvmsg(pair[1], &(struct msghdr){0, 0, &(struct iovec){received_words, 3}, 1, &control, sizeof control}, 0);
+    puts(control.credentials.pid == getpid() ? "own process" : "other process");
+}
+
 int main(int argument_count, char **arguments) {
     const char *name = arguments[1];
     for (unsigned index = 0; index < WORD_COUNT; index++) words[index] = index;
     socketpair(AF_UNIX, strcmp(name, "batch") ? SOCK_STREAM : SOCK_DGRAM, 0, pair);
+    if (!strcmp(name, "shared_table")) return waitpid(clone(return_at_once, words + WORD_COUNT, CLONE_FILES | SIGCHLD, 0), 0, 0) < 0;
+    if (!strcmp(name, "process_id")) return compare_process_id(), 0;
     pthread_t thread;
     start_thread(&thread, wait_forever);
     if (!strcmp(name, "control")) return pass_descriptor_and_credentials(), 0;

@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 use std::{
+    cell::RefCell,
     io,
     os::fd::{AsRawFd, OwnedFd},
     time::{Duration, Instant},
@@ -24,7 +25,11 @@ use socket2::{Domain, SockRef};
 use super::caller::{Caller, CallerStatus};
 
 const CHECK_SIGNAL: Signal = Signal::SIGALRM;
-const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// The interval is this fraction of the time for which a call has blocked, within the bounds below.
+/// At the shortest one, 100 blocked calls took 43% of a core.
+const CHECK_INTERVAL_DIVISOR: u32 = 10;
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// From `linux/errno.h`. The kernel restarts the call or returns `EINTR`, by the handler's `SA_RESTART`.
 pub const ERESTARTSYS: i32 = 512;
@@ -36,7 +41,7 @@ pub struct BlockingCall<'a> {
     /// Returns whether the caller still waits.
     is_pending: &'a dyn Fn() -> bool,
     start_time: Instant,
-    _timer: Timer,
+    timer: RefCell<Timer>,
 }
 
 impl<'a> BlockingCall<'a> {
@@ -52,7 +57,7 @@ impl<'a> BlockingCall<'a> {
             status,
             is_pending,
             start_time: Instant::now(),
-            _timer: start_check_timer()?,
+            timer: RefCell::new(start_check_timer()?),
         })
     }
 
@@ -89,6 +94,10 @@ impl<'a> BlockingCall<'a> {
 
     /// Returns the error with which a signal or `SO_SNDTIMEO` would have ended the caller's wait.
     pub fn check_interruption(&self) -> io::Result<()> {
+        set_interval(
+            &mut self.timer.borrow_mut(),
+            self.start_time.elapsed() / CHECK_INTERVAL_DIVISOR,
+        )?;
         let has_timeout = SockRef::from(self.socket).write_timeout()?.is_some();
         let code = match self.caller.has_pending_signal()? {
             true if has_timeout => libc::EINTR,
@@ -124,9 +133,14 @@ fn start_check_timer() -> Result<Timer, Errno> {
         si_value: 0,
     });
     let mut timer = Timer::new(ClockId::CLOCK_MONOTONIC, event)?;
-    timer.set(
-        Expiration::Interval(CHECK_INTERVAL.into()),
-        TimerSetTimeFlags::empty(),
-    )?;
+    set_interval(&mut timer, MIN_CHECK_INTERVAL)?;
     Ok(timer)
+}
+
+fn set_interval(timer: &mut Timer, interval: Duration) -> Result<(), Errno> {
+    let interval = interval.clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL);
+    timer.set(
+        Expiration::Interval(interval.into()),
+        TimerSetTimeFlags::empty(),
+    )
 }

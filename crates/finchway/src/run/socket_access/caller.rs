@@ -121,7 +121,7 @@ impl CallerStatus {
         Ok((self.list_numbers(label, radix).nth(index)).ok_or(Errno::ACCESS)?)
     }
 
-    fn get_process_id(&self) -> io::Result<i32> {
+    pub fn get_process_id(&self) -> io::Result<i32> {
         Ok(self.get_number("Tgid:", 0, 10)? as i32)
     }
 

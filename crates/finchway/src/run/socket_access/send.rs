@@ -64,9 +64,17 @@ impl ControlMessages {
                     output.descriptors.push(descriptor);
                 }
             } else if is_kind(libc::SCM_CREDENTIALS) {
-                // The kernel accepts no other process ID.
+                // The kernel accepts no other process ID. Only root can name another user.
                 let ids = [process::id(), geteuid().as_raw(), getegid().as_raw()];
-                payload = ids.map(u32::to_ne_bytes).concat();
+                let replaced_count = if geteuid().is_root() { 1 } else { ids.len() };
+                for (word, id) in payload
+                    .as_chunks_mut()
+                    .0
+                    .iter_mut()
+                    .zip(&ids[..replaced_count])
+                {
+                    *word = id.to_ne_bytes();
+                }
             }
             let bytes = &mut output.bytes;
             bytes.extend((size_of::<libc::cmsghdr>() + payload.len()).to_ne_bytes());
@@ -91,6 +99,7 @@ pub fn send_message(
         _ if total_bytes > MAX_DATAGRAM_BYTES => return Err(Errno::EMSGSIZE.into()),
         _ => total_bytes,
     };
+    // Also returns whether the socket has taken only a part of the chunk.
     let send_chunk = |offset: usize| {
         let data = message.read_data(offset, chunk_bytes.min(total_bytes - offset))?;
         // The kernel must not keep a reference to `data`.
@@ -116,15 +125,24 @@ pub fn send_message(
             flags &= !libc::MSG_OOB;
         }
         // SAFETY: The kernel only reads the buffers of `header`, which outlive the call.
-        call.execute(|| unsafe { libc::sendmsg(call.socket.as_raw_fd(), &header, flags) })
+        let count =
+            call.execute(|| unsafe { libc::sendmsg(call.socket.as_raw_fd(), &header, flags) })?;
+        io::Result::Ok((count, count < data.len()))
     };
-    let mut sent_bytes = send_chunk(0)?;
+    let (mut sent_bytes, mut is_short) = send_chunk(0)?;
     while sent_bytes < total_bytes {
-        match call
-            .check_interruption()
-            .and_then(|()| send_chunk(sent_bytes))
-        {
-            Ok(count) => sent_bytes += count,
+        // A program may take a short count for a full buffer, so a signal ends only a wait.
+        let interruption = match is_short {
+            true if flags & libc::MSG_DONTWAIT != 0
+                || SockRef::from(call.socket).nonblocking()? =>
+            {
+                break;
+            }
+            true => call.check_interruption(),
+            false => Ok(()),
+        };
+        match interruption.and_then(|()| send_chunk(sent_bytes)) {
+            Ok(result) => (sent_bytes, is_short) = (sent_bytes + result.0, result.1),
             Err(error) if PARTIAL_SEND_ERRORS.contains(&error.raw_os_error().unwrap_or(0)) => break,
             // The socket reports its error only once. Its reader would otherwise get an end of file.
             Err(error) => return Err(error),

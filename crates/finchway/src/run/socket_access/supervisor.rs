@@ -15,7 +15,7 @@ use std::{
         },
     },
     path::Path,
-    sync::atomic::{AtomicBool, AtomicUsize, Ordering},
+    sync::atomic::{AtomicUsize, Ordering},
     thread::{self, Scope},
 };
 
@@ -29,7 +29,9 @@ use nix::{
 use parking_lot::Mutex;
 use rustix::{
     fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, fstat, openat2, readlinkat, statx},
-    process::{PidfdFlags, PidfdGetfdFlags, fchdir, getpid, pidfd_getfd, pidfd_open, setsid},
+    process::{
+        Pid, PidfdFlags, PidfdGetfdFlags, chroot, fchdir, getpid, pidfd_getfd, pidfd_open, setsid,
+    },
 };
 use socket2::{Domain, SockRef, Type};
 
@@ -39,6 +41,7 @@ use super::{
     caller::{Caller, CallerStatus, open_path},
     filter::{CallListener, Verdict},
     send::{ControlMessages, send_message},
+    shared_tables::SharedTables,
     system_call::{Operation, SendCall, SocketCall, parse_socket_path, read_operation},
 };
 use crate::{
@@ -107,11 +110,12 @@ fn run_supervisor(
     let supervisor = Supervisor {
         listener: CallListener(fetch_descriptor()?),
         network_namespace: fetch_descriptor()?,
+        root_directory: open_path(CWD, "/")?,
         proc_directory: open_path(CWD, "/proc")?,
         allowed_files,
         receiver_lock: Mutex::new(()),
         idle_thread_count: AtomicUsize::new(1),
-        has_shared_descriptors: AtomicBool::new(false),
+        shared_tables: Mutex::default(),
     };
     channel.write_all(&[0])?;
     thread::scope(|scope| supervisor.serve_calls(scope));
@@ -121,13 +125,13 @@ fn run_supervisor(
 struct Supervisor {
     listener: CallListener,
     network_namespace: OwnedFd,
+    root_directory: OwnedFd,
     proc_directory: OwnedFd,
     allowed_files: Vec<OwnedFd>,
     /// Held by the one idle thread that waits for the next call.
     receiver_lock: Mutex<()>,
     idle_thread_count: AtomicUsize,
-    /// Whether any two processes of the run have shared a table of descriptors.
-    has_shared_descriptors: AtomicBool,
+    shared_tables: Mutex<SharedTables>,
 }
 
 /// A call that the supervisor executes. Before the kernel did, another thread could replace both the
@@ -183,14 +187,15 @@ impl Supervisor {
 
     /// Returns `None` for a send on a socket that takes no path, and that nothing can replace.
     fn inspect_request(&self, request: &seccomp_notif) -> io::Result<Option<PendingCall>> {
+        let caller = Caller::open(&self.proc_directory, request.pid)?;
         let Operation::Socket { descriptor, call } = read_operation(request)? else {
-            self.has_shared_descriptors.store(true, Ordering::Relaxed);
+            let process_id = Pid::from_raw(caller.read_status()?.get_process_id()?);
+            (self.shared_tables.lock()).record_clone(process_id.ok_or(Errno::ESRCH)?)?;
             return Ok(None);
         };
-        let caller = Caller::open(&self.proc_directory, request.pid)?;
         // First, since a thread could replace the descriptor and then exit.
         let is_replaceable =
-            caller.has_other_threads()? || self.has_shared_descriptors.load(Ordering::Relaxed);
+            caller.has_other_threads()? || self.shared_tables.lock().has_shared_table();
         let socket = caller.duplicate_descriptor(descriptor)?;
         let is_safe =
             matches!(call, SocketCall::Send(_)) && !is_replaceable && !is_unix_datagram(&socket)?;
@@ -274,10 +279,16 @@ impl Supervisor {
             return Ok(None);
         };
         unshare(CloneFlags::CLONE_FS)?;
-        let (directory, path) = caller.anchor_path(path)?;
-        let file = status.restrict_action(|| open_path(directory, path))?;
-        self.check_file(caller, &file)?;
+        let result = caller.anchor_path(path).and_then(|(directory, path)| {
+            let file = status.restrict_action(|| open_path(directory, path))?;
+            self.check_file(caller, &file).map(|()| file)
+        });
+        // An idle thread would keep the caller's mount busy, and its namespace alive.
+        setns(&self.network_namespace, CloneFlags::CLONE_NEWNET)?;
+        fchdir(&self.root_directory)?;
+        chroot(".")?;
         fchdir(&self.proc_directory)?;
+        let file = result?;
         address.truncate(size_of::<libc::sa_family_t>());
         address.extend(format_link(&file).bytes());
         Ok(Some(file))
