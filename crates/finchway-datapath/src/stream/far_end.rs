@@ -1,6 +1,7 @@
 //! What only the far end of a stream knows.
 
 use std::{
+    net::IpAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -25,6 +26,8 @@ pub const SLOT_RESERVATION_TIMEOUT: Duration = Duration::from_secs(20);
 pub(crate) struct FarEnd {
     pub permit: Option<Permit>,
     pub token_scope: TokenScope,
+    /// What the target's name has led to. The confirmation of each repeated open reports it too.
+    pub resolved_address: Option<IpAddr>,
     /// Keeps new users from taking the admission slot that the stream's resume will need.
     pub lost_circuit_permit: Option<Arc<Permit>>,
     /// The client is known to have seen a confirmation. Until then its opens have a target.
@@ -57,6 +60,8 @@ impl FarEnd {
             // No circuit outlasts the process.
             lost_circuit_permit: _,
             departures: _,
+            // A client that misses it sends its datagrams to the name.
+            resolved_address: _,
         } = *self;
         SavedFarEnd {
             is_open_at_client,

@@ -42,18 +42,25 @@ impl Sessions {
         let (Side::Far(far_end), None) = (&mut stream.side, &stream.connection) else {
             return;
         };
-        far_end.permit = Some(permit);
+        (far_end.permit, far_end.resolved_address) = (Some(permit), resolved_address);
         let channel = stream.attachment.as_ref().map(|to| to.channel);
         far_end.record_attachment(channel.map(|channel| context.to_address(channel)));
         stream.connection = Some(connection);
-        if let (Some(address), Some(attachment)) = (resolved_address, &mut stream.attachment)
+        self.report_resolved_address(key, forwarder);
+        if self.register_connection(key, forwarder, context) {
+            self.deliver_stream_data(key, forwarder, context);
+        }
+    }
+
+    /// Adds the address to a confirmation that has not been sent yet.
+    fn report_resolved_address(&mut self, key: StreamKey, forwarder: &Forwarder) {
+        let stream = &mut *self.streams[key];
+        if let (Side::Far(far_end), Some(attachment)) = (&stream.side, &mut stream.attachment)
+            && let Some(address) = far_end.resolved_address
             && (forwarder[attachment.channel].onion.get_extensions())
                 .contains(Extension::ConnectedAddress)
         {
             attachment.add_resolved_address(address);
-        }
-        if self.register_connection(key, forwarder, context) {
-            self.deliver_stream_data(key, forwarder, context);
         }
     }
 
@@ -263,6 +270,9 @@ impl Sessions {
             forwarder,
             context,
         );
+        if request.target.is_some() {
+            self.report_resolved_address(key, forwarder);
+        }
         for message in early_input.iter_messages() {
             if self.streams[key].attachment.is_some() {
                 self.handle_stream_message(key, message, Demand::Low, forwarder, context)?;
