@@ -41,3 +41,15 @@ A second session that starts while the first is silent still goes to the first h
 **Test.** `later_session_on_the_same_port_follows_its_own_stream`. By the old rule, all three cases get the first address.
 
 Cost: a lock and a clock reading for each answer.
+
+An independent model's test broke that in two ways. Two sessions that lost their exit together swapped hosts for up to 136 s, and a session that was suspended for 3 minutes lost its pin.
+Both came from a lost flow, which closed the descriptor that identifies the program's socket. The client now keeps that descriptor, and opens the next flow itself. A new socket draws at random among the silent sessions.
+A resumed session then still stalled for 50 s. By mosh's order of calls, its old socket is answered just before it uses the new one, so a session now counts as silent for 5 s more.
+Sending the source port with each handover would have needed a new message, which a running client of 0.4.0 rejects. No test of ours has two hosts behind a name; `mosh_survives_the_loss_of_each_relay` covers the reopening.
+
+## An open that moved reported no address
+
+The same test lost the guard's packets at each connect. Only the confirmation on the first circuit had the address, so 5 of 10 connections left the previous host pinned.
+The exit now keeps the address, and adds it to the confirmation of each repeated open. No test of ours shows it.
+
+Cost: 17 bytes for each stream at a far end. The address is not handed over at an upgrade.

@@ -11,6 +11,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 
 /// Bounds what one run can make the client hold. A browser's run exceeds it, but has no such flows.
 const MAX_ENTRIES: usize = 1024;
@@ -29,12 +30,17 @@ pub struct SessionPin {
 struct PinState {
     selected_at: Instant,
     answered_at: Option<Instant>,
+    /// The latest answer that has followed a silence.
+    recovered_at: Option<Instant>,
     is_closed: bool,
 }
 
 impl SessionPin {
     pub fn record_answer(&self, now: Instant) {
-        self.state.lock().answered_at = Some(now);
+        let mut state = self.state.lock();
+        if (state.answered_at.replace(now)).is_some_and(|time| now - time > MAX_ANSWER_INTERVAL) {
+            state.recovered_at = Some(now);
+        }
     }
 
     /// Ends the session if the program has closed its last flow.
@@ -55,9 +61,12 @@ impl SessionPin {
     }
 
     /// A session that gets its answers needs no further flow, so a new one is another session's.
+    /// But after a silence, mosh sends once more on its old socket, whose answer precedes the new flow.
     fn may_open_flow(self: &Arc<Self>, now: Instant) -> bool {
-        let answered_at = self.state.lock().answered_at;
-        self.count_flows() == 0 || answered_at.is_none_or(|time| now - time > MAX_ANSWER_INTERVAL)
+        let state = self.state.lock();
+        let is_recent =
+            |time: Option<Instant>| time.is_some_and(|time| now - time <= MAX_ANSWER_INTERVAL);
+        self.count_flows() == 0 || !is_recent(state.answered_at) || is_recent(state.recovered_at)
     }
 }
 
@@ -93,15 +102,16 @@ impl PinnedAddresses {
         }
         let pins = self.flows.entry((name.to_owned(), port)).or_default();
         pins.retain(|pin| !pin.has_ended(now));
-        // Sessions that are silent together take turns, so that each finds its host in the end.
+        // Sessions that are silent together retry in step, so only a random choice lets each find its host.
         let candidates = pins.iter().filter(|pin| pin.may_open_flow(now));
-        if let Some(pin) = candidates.min_by_key(|pin| pin.state.lock().selected_at) {
+        if let Some(pin) = candidates.choose(&mut rand::rng()) {
             pin.state.lock().selected_at = now;
             return Some(pin.clone());
         }
         let state = PinState {
             selected_at: now,
             answered_at: None,
+            recovered_at: None,
             is_closed: false,
         };
         let pin = Arc::new(SessionPin {
@@ -157,6 +167,16 @@ mod tests {
             SECOND_ADDRESS
         );
         assert!(select_pin("home.finch", 60001, 11).is_none());
+    }
+
+    #[test]
+    fn socket_that_follows_the_end_of_a_silence_continues_the_session() {
+        let now = Instant::now();
+        let (mut addresses, pin) = start_session(now);
+        let resume_time = now + Duration::from_secs(190);
+        pin.record_answer(resume_time);
+        let next_pin = addresses.select_flow_pin("a.test", 60001, resume_time);
+        assert_eq!(next_pin.unwrap().address, FIRST_ADDRESS);
     }
 
     #[test]

@@ -7,6 +7,7 @@ use finchway_client::{
     StreamOptions,
 };
 use finchway_transport::listener::{ACCEPT_RETRY_DELAY, BACKLOG, register_descriptor};
+use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use rustix::net::sockopt::socket_peercred;
 use socket2::{SockRef, Socket};
@@ -189,7 +190,8 @@ impl Session {
         }
     }
 
-    /// Closes `descriptor` when the flow has ended, so that the program's next datagram opens another.
+    /// A flow that ends is opened again at the next datagram, so that the program's socket keeps its address.
+    /// Closes `descriptor` when an open fails.
     async fn serve_flow(
         self: Arc<Self>,
         handover: Handover,
@@ -209,34 +211,45 @@ impl Session {
         };
         let pin =
             (self.addresses.lock()).select_flow_pin(&handover.host, handover.port, Instant::now());
-        let mut flow = match self
-            .open_flow(&handover, pin.as_ref().map(|pin| pin.address))
-            .await
-        {
-            Ok(flow) => flow,
+        let address = pin.as_ref().map(|pin| pin.address);
+        let mut flow = match self.open_flow(&handover, address).await {
+            Ok(flow) => Some(flow),
             Err(failure) => return self.report_failure(&handover, &failure),
         };
         drop(pending_open);
         socket.report_opened();
         loop {
-            tokio::select! {
+            let answer = OptionFuture::from(flow.as_mut().map(|flow| flow.receive_datagram()));
+            let payload = tokio::select! {
                 message = socket.receive_message() => match message {
-                    Some(FlowMessage::Datagram(payload)) => flow.send_datagram(&payload),
+                    Some(FlowMessage::Datagram(payload)) => payload,
                     _ => break,
                 },
-                result = flow.receive_datagram() => match result {
-                    Ok(payload) => {
-                        pin.iter().for_each(|pin| pin.record_answer(Instant::now()));
-                        socket.send_datagram(&payload);
+                Some(result) = answer => {
+                    match result {
+                        Ok(payload) => {
+                            pin.iter().for_each(|pin| pin.record_answer(Instant::now()));
+                            socket.send_datagram(&payload);
+                        }
+                        Err(_) => flow = None,
                     }
-                    Err(_) => return,
+                    continue;
+                }
+            };
+            match &mut flow {
+                Some(flow) => flow.send_datagram(&payload),
+                None => match self.open_flow(&handover, address).await {
+                    Ok(new_flow) => flow.insert(new_flow).send_datagram(&payload),
+                    Err(failure) => return self.report_failure(&handover, &failure),
                 },
             }
         }
         if let Some(pin) = pin {
             pin.record_close();
         }
-        flow.close().await;
+        if let Some(flow) = flow {
+            flow.close().await;
+        }
     }
 
     async fn open_flow(
