@@ -71,6 +71,8 @@ pub(crate) struct BulkWindow {
     /// The round trip without this circuit's queue.
     base_round_trip: Duration,
     has_been_late: bool,
+    /// Few streams can leave a queue that fast growth has built, so the growth never slows for them.
+    pub has_few_streams: bool,
     /// The window's bytes per second at the latest timely probe.
     timely_rate: f64,
     /// After a longer route has been measured: the window that gives that rate on it.
@@ -96,6 +98,7 @@ impl BulkWindow {
             min_round_trip: round_trip,
             base_round_trip: round_trip,
             has_been_late: false,
+            has_few_streams: false,
             timely_rate: f64::INFINITY,
             restored_bytes: None,
             late_since: None,
@@ -230,7 +233,7 @@ impl BulkWindow {
 
     /// Returns the factor on the bytes whose round trip was `sample` that would give `target`.
     fn compute_gain(&self, sample: Duration, target: Duration) -> f64 {
-        if self.has_been_late && self.restored_bytes.is_none() {
+        if self.has_been_late && !self.has_few_streams && self.restored_bytes.is_none() {
             return target.div_duration_f64(sample).min(MAX_GAIN);
         }
         // Each receipt releases a part of the window at once, whose queue shows a higher rate too.
@@ -379,5 +382,17 @@ mod tests {
             );
         }
         assert!(window.window_bytes > 40_000, "{}", window.window_bytes);
+    }
+
+    #[test]
+    fn window_of_few_streams_follows_a_higher_share_within_a_second() {
+        let [few, many] = [true, false].map(|has_few_streams| {
+            let mut path = Path::new(140);
+            path.window.has_few_streams = has_few_streams;
+            path.run_for(10_000, 15_000, 140);
+            path.run_for(1000, 1_000_000, 140);
+            path.run_for(300, 1_000_000, 140).0
+        });
+        assert!(few > 0.7 && many < 0.5, "{few} and {many}");
     }
 }

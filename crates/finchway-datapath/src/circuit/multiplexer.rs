@@ -235,10 +235,12 @@ impl Multiplexer {
         }
         self.bulk_window.take_if(|window| window.has_expired(now));
         let prober = &mut self.monitor.prober;
-        if let Some(window) = &mut self.bulk_window
-            && window.record_cell(size, prober.get_next_probe_number(), now)
-        {
-            prober.require_probe();
+        if let Some(window) = &mut self.bulk_window {
+            // A crowd is divided between two circuits.
+            window.has_few_streams = self.streams.len() < MAX_SEPARATED_STREAM_COUNT / 2;
+            if window.record_cell(size, prober.get_next_probe_number(), now) {
+                prober.require_probe();
+            }
         }
         self.path_speed.record_bulk_cell(prober);
     }
