@@ -94,8 +94,9 @@ Without the bit, `separate` was back at 9 to 10 s. Each option below uses only w
 | Small bulk cells for a circuit's first 200 kB | 4.2 |
 | For its first 100 kB, with the guard's rule | 0.9, 4.3 |
 | For its first 100 kB, also in the low-rate first flight | 2.6, 1.0 |
-| **Small bulk cells for the first 96 KiB, but large ones for the 4 KiB that a move repeats** | 2.4, 1.0, 1.2; with the receipt below 1.0, 4.1 |
+| **Small bulk cells for the first 96 KiB, but large ones for the 4 KiB that a move repeats** | 2.4, 1.0, 1.2; with the receipt below 1.0, 4.1, 4.5, 2.1 |
 | That, and also small ones for a transfer that has moved | 1.1, 0.9, 1.2 |
+| The chosen one, but small cells after the move of a transfer under 96 KiB | 4.6 and 2.0 on the last two seeds, with half of the moves; 0.9 to 2.4 on six others. Not kept |
 | The chosen one with the guard's rule | 1.3, 0.9, 0.9 |
 
 We had expected needless moves to be the whole cause. But 80 large cells take 0.9 s of this line, and without any early move the gaps were still 2 s. The far end used small cells only until its first grant,
@@ -113,8 +114,28 @@ Cost: up to 64 KiB more of a circuit's first transfer travel in small cells, whi
 - **Chat that nearly fills a relay still moves in vain.** In one of four runs of `gradual-chat:slowed`, a queue just beyond the probe timeout's margin of 50 ms stalled most of two dozen sessions within 0.3 s. Their standbys had the same middle, and the
   median exchange then took 0.95 s. A margin of 100 ms would slow every failover by up to 50 ms, and was not tried.
 - **A receipt measures both directions.** Beside a full downlink, the uploads of one circuit got 0.5 Mbit/s of 2.3. They reach the rest only once they have moved to the second circuit.
-- **Other relays' turns look like a queue.** In `service-short-transfers`, whose six relays are saturated, short transfers fell from 4.1, 2.8 and 3.0 Mbit/s to 3.2, 1.4 and 1.9. The other client's transfers took most of that, and the slowest request
-  fell from 0.59-0.72 to 0.38-0.57 s. Part of the loss may be the weight that each avoided move would have gained.
+- **Short transfers that stay on one circuit age like a download**, as [the next section](#short-transfers-to-a-service) shows.
 - **A circuit with one stream still queues 100 kB.** That is the wait in `cancellation` and `download-then-reset`. A window there would cost every download of a busy relay a receipt for each few cells.
-- **First flights come before any signal.** In `separate`, each new stream sends 14 kB in large low-rate cells, which delays the next ones' opens. Those then move in vain. We suspect that the remaining gaps of 2 to 4 s follow a return behind the stale cells.
+- **First flights come before any signal.** In `separate`, each new stream sends 14 kB in large low-rate cells, which delays the next ones' opens. Those then move in vain. In one history nearly every download moved at its start and returned within 0.2 s. The one with the longest gap moved a third time, to a circuit that it had just left, and had no confirmation for 4.5 s.
 - **A far end of 0.4.0 keeps no window**, so a crowd's downloads wait behind its 100 kB, on one circuit.
+
+## Short transfers to a service
+
+In `service-short-transfers`, six relays are saturated. The window had cost the short transfers about 30% against 0.4.0, and the other client's transfers gained as much. Mbit/s on Linux 6.12, with the same seeds in each row:
+
+| Variant | Seeds 1 to 4 | Mean | Seeds 5 to 8 | Moves |
+|---|---|--:|---|---|
+| 0.4.0 | 2.96, 3.59, 3.15, 2.70 | 3.10 | 3.42, 3.14, 2.93, 3.22 | 27 to 35 |
+| No window | 2.93, 3.37, 2.62, 3.06 | 3.00 | | 26 to 35 |
+| The window, after [its other fixes](bugs/n-longer-route-collapses-window.md) | 2.23, 2.61, 2.20, 1.09 | 2.03 | 2.45, 2.63 | 11 to 21 |
+| **Under eight streams, it always grows like a new one** | 2.88, 3.66, 2.02, 0.82 | 2.35 | 2.64, 3.33, 2.06, 1.25 | 14 to 28 |
+| That, and it shrinks by at most a fifth per receipt | 2.22, 3.75, 2.70, 1.22 | 2.47 | | |
+| That, and twice the target delay instead | 2.08, 4.22, 2.66, 1.65 | 2.65 | | |
+
+The chosen rule gains 16% on six seeds, which is within the noise of single runs; the model shows its effect. The last two were not kept, because they lengthen the queue of every chat beside a few transfers for an uncertain gain.
+
+Our first guess, that other circuits' turns pass for a queue, explains little. The slowest runs have the fewest moves and the shortest gaps. There, we infer, the transfers stay on one circuit, which is always backlogged and so gets an old download's weight.
+Version 0.4.0 regained a young circuit's weight with each needless move, and had a gap of over a second in two of these eight runs, against none. Not tried: declaring the age of a circuit's oldest stream instead of its own.
+
+With twelve loops of transfers, the longest gap was 0.3 to 0.7 s in eight runs, and 1.08 s in one. Single posts took up to 3.5 s.
+`window_of_few_streams_follows_a_higher_share_within_a_second` runs the model with and without the rule.

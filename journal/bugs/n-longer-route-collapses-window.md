@@ -26,7 +26,7 @@ A late receipt also no longer adds a cell to the window: at 12 kB/s that additio
 We did not raise the base round trip without a drain. A relay's turns would pass for a longer route, and nothing would lower it again.
 
 **Tests.** `window_is_restored_within_eight_seconds_of_a_much_longer_route` missed its bound while only a part of these fixes was present. `cells_that_arrive_together_after_their_turn_keep_the_window` failed without its rule.
-`drain_ends_although_a_cell_passes_the_window_after_each_probe` was not run without its fix. Credit has only the scenario `longer-client-route:single`.
+`drain_ends_although_a_cell_passes_the_window_after_each_probe` was not run without its fix. Credit has only the scenario `longer-client-route:single`, whose 20 s carried 1.50 Mbit/s instead of 1.31 (one seed).
 
 **What remains.** The step itself gives a gap of 0.7 to 1.6 s, against 0.7 to 3.8 s with 0.4.0 (`longer-client-route`, virtual time). Goodput is low for about 12 s.
 In the real-time runs the client's downlink estimate also fell to a quarter, because the input was window-limited while the delay rose, and it returns by only 10% a second until senders fill it.

@@ -18,4 +18,4 @@
 Without the fix it failed on both: the message, and 1,388 ms against 88. The third decision has no test; its event no longer has the field.
 
 Cost: `shared-jobs:separate` had gaps of 0.85 to 0.87 s. The removal alone returns it to 9.4 to 10.5 s (0.4.0: 6.3 to 9.4 s; two seeds each).
-[Small first cells](../bounded-queues.md#small-cells-without-a-signal-from-the-client) regain most of that: 1.0 to 1.2 s in three runs of five, and 2.4 and 4.1 s in the others.
+[Small first cells](../bounded-queues.md#small-cells-without-a-signal-from-the-client) regain a part of that: 1.0 to 4.5 s in seven runs, with a median of 2.1 s. The row stays open.
