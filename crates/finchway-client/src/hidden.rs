@@ -94,7 +94,7 @@ impl HiddenNode {
         settings: PathSettings,
         data_directory: Option<Arc<DataDirectory>>,
     ) -> Result<Arc<Self>, StorageError> {
-        Ok(Arc::new(Self {
+        let node = Arc::new(Self {
             shared,
             driver,
             tasks,
@@ -108,7 +108,9 @@ impl HiddenNode {
             client_keys: Mutex::default(),
             services: Mutex::default(),
             hosting_timer: Mutex::default(),
-        }))
+        });
+        node.restore_hosting();
+        Ok(node)
     }
 
     /// Hands `stream` to the session of `key` with `name`, which keeps it attached to a working circuit.

@@ -176,6 +176,9 @@ pub struct Choices {
     pub service_vanguards: Layer,
     /// By the local name of a service whose key is kept.
     pub services: BTreeMap<String, ServiceLayers>,
+    /// The node had a host's rules when it saved this. Its next start begins with them.
+    #[serde(default)]
+    pub is_hosting: bool,
 }
 
 impl Choices {

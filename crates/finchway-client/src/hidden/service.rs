@@ -163,6 +163,7 @@ impl HiddenNode {
     }
 
     fn set_hosting(&self, is_hosting: bool) {
+        (self.choices).update_choices(|choices| choices.is_hosting = is_hosting);
         self.driver.set_hosting(is_hosting);
         self.shared.subscriber.set_hosting(is_hosting);
     }

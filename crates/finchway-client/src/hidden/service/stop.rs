@@ -84,6 +84,14 @@ impl HiddenNode {
         service.stopped.cancel();
     }
 
+    /// A program can add its service again only after the client has started.
+    pub(in crate::hidden) fn restore_hosting(self: &Arc<Self>) {
+        if self.choices.update_choices(|choices| choices.is_hosting) {
+            self.set_hosting(true);
+            self.restart_hosting_timer();
+        }
+    }
+
     fn restart_hosting_timer(self: &Arc<Self>) {
         let node = Arc::downgrade(self);
         let timer = self.tasks.spawn_task(async move {

@@ -71,6 +71,39 @@ fn host_uses_no_reserve_guard_while_it_publishes_a_service_or_may_restart_it() {
 }
 
 #[test]
+fn restarted_host_uses_no_reserve_guard_before_it_publishes_again() {
+    let testnet = Testnet::start(&["--relays=12"]);
+    let guards = ["guard0", "guard1"].map(|name| testnet.get_node(name));
+    let identities = guards.map(|guard| guard.identity);
+    let [host, control] = ["host", "control"].map(|name| {
+        let node = Node::start_with(&testnet, name, |settings| {
+            settings.paths.guards = identities.into();
+        });
+        let _service = (name == "host")
+            .then(|| node.publish(&ServiceKey::generate(), start_echo_server(), None));
+        node.run(node.client.shut_down());
+        name
+    });
+    guards.into_iter().for_each(kill_node);
+
+    let runtime = Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let mut settings = create_client_settings(&testnet);
+    settings.paths.guards = identities.into();
+    let [host, control] = [host, control].map(|name| {
+        let directory = DataDirectory::open(testnet.directory.path().join(name)).unwrap();
+        ClientCore::start(&settings, Arc::new(directory)).unwrap()
+    });
+    let uses_reserve = |client: &ClientCore| {
+        (client.get_status().guards.iter())
+            .any(|guard| !identities.contains(&guard.identity) && guard.state != GuardState::Unused)
+    };
+    wait_until("the other client uses a reserve", || uses_reserve(&control));
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(!uses_reserve(&host), "{:#?}", host.get_status());
+}
+
+#[test]
 #[ignore = "slow: run by .ci/run"]
 fn former_host_uses_a_reserve_guard_after_five_minutes() {
     check_host_without_guards(Duration::from_secs(298), true);
