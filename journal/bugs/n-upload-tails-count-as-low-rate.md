@@ -8,6 +8,6 @@
 
 **Result.** The same script shows no added delay and no failed open, in one run in real time.
 
-**Test.** `backlog_for_a_server_stays_bulk_after_a_low_rate_cell`.
+**Test.** `backlog_for_a_server_is_bulk_although_its_cells_declare_a_low_rate`.
 
 Cost: a session's backlog of over 16 KiB after a stall is bulk toward its server until it has drained.

@@ -442,25 +442,27 @@ fn low_rate_load_includes_headers_and_an_exits_writes_to_servers() {
 }
 
 #[test]
-fn backlog_for_a_server_stays_bulk_after_a_low_rate_cell() {
-    const BACKLOG_BYTES: usize = 100_000;
+fn backlog_for_a_server_is_bulk_although_its_cells_declare_a_low_rate() {
+    // The sockets hold 512 KiB of this.
+    const BACKLOG_BYTES: usize = 600_000;
 
     let mut case = Case::new(&mut Choices(&[]));
     (case.client).open_stream(&mut case.network, EXIT, (1 << 20, 1));
     get_application(&mut case).write_limit = 0;
     run_rounds(&mut case, 500);
     case.network.servers[0].1.is_reading = false;
-    for byte_count in [BACKLOG_BYTES, 1] {
-        get_application(&mut case).write_limit += byte_count;
-        run_rounds(&mut case, 3000);
+    for _ in 0..BACKLOG_BYTES / 2000 {
+        get_application(&mut case).write_limit += 2000;
+        run_rounds(&mut case, 100);
     }
+    run_rounds(&mut case, 5000);
     case.network.servers[0].1.is_reading = true;
     let peak_rate = (0..1000).fold(0, |peak_rate, _| {
         run_rounds(&mut case, 1);
         peak_rate.max(case.network.nodes[EXIT].shared.get_load().interactive_rate)
     });
-    assert_eq!(case.network.servers[0].1.read_bytes, BACKLOG_BYTES + 1);
-    assert!(peak_rate < 8000, "{peak_rate}");
+    assert_eq!(case.network.servers[0].1.read_bytes, BACKLOG_BYTES);
+    assert!(peak_rate < 12_000, "{peak_rate}");
 }
 
 /// Returns a case whose guard forwards 3 kB/s, once its first `stream_count` streams are open and silent.

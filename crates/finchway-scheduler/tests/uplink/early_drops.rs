@@ -17,8 +17,8 @@ fn measure_rate(min_impaired_rate: f64, link_count: usize, seed: u64) -> f64 {
     run_controller(min_impaired_rate, link_count, seed).0
 }
 
-/// Returns the mean rate in the last 15 of 20 s, and the rate for admission at their end. A rate above
-/// `min_impaired_rate` meets loss and delay.
+/// Returns the mean rate in the last 15 of 20 s, and the first rate for admission within 7 s. A rate
+/// above `min_impaired_rate` meets loss and delay.
 fn run_controller(min_impaired_rate: f64, link_count: usize, seed: u64) -> (f64, Option<u64>) {
     let (mut now, mut rng) = (Instant::now(), StdRng::seed_from_u64(seed));
     let mut controller = RateController::new(now);
@@ -28,6 +28,7 @@ fn run_controller(min_impaired_rate: f64, link_count: usize, seed: u64) -> (f64,
     });
     let (mut charged_bytes, mut lost_bytes, mut rates) = (0, 0, Vec::new());
     let mut pending_samples = Vec::<DelaySample>::new();
+    let (deadline, mut saturated_rate) = (now + Duration::from_secs(7), None);
     for _ in 0..STEP_COUNT {
         now += STEP;
         let rate = controller.update_pacing_rate(charged_bytes, lost_bytes, now) as f64;
@@ -50,10 +51,12 @@ fn run_controller(min_impaired_rate: f64, link_count: usize, seed: u64) -> (f64,
             controller.handle_sample(sample, now);
         }
         rates.push(controller.get_rate() as f64);
+        saturated_rate =
+            saturated_rate.or(controller.get_saturated_rate().filter(|_| now < deadline));
     }
     let late_rates = &rates[rates.len() / 4..];
     let mean_rate = late_rates.iter().sum::<f64>() / late_rates.len() as f64;
-    (mean_rate, controller.get_saturated_rate())
+    (mean_rate, saturated_rate)
 }
 
 #[test]
