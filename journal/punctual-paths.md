@@ -103,7 +103,7 @@ We did not show that. Without the eight machines that had the most late refusals
 **The sockets.** Every 2 s, a script of low priority was to note each socket with a TCP backoff, or with unsent bytes for over a second. During the 4.4 s gap, the only one at that exit or its peers was a server's socket that faced a closed window.
 But the script probably starved on the same machines, since it left no record there for up to 11 s, so this shows little. No gap came near the 9 and 16 s that had followed a machine's pause.
 
-**Seen, and not traced.**
+**Seen, and traced later** ([line tests](bugs/n-cold-start-line-tests.md), [publications](bugs/n-cold-start-publications.md), [refusals](bugs/n-cold-start-role-refusals.md)).
 
 - In the cold start, all 6,500 relays got no answer to their first line test within 10 s, and 49,163 publications timed out. Nine authorities take that crowd only in turn.
 - 5,807 relays had refused circuits for their role before the load. Probably others had their listing before they had any list themselves.
