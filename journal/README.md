@@ -37,6 +37,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [window-announcements](window-announcements.md): The renewed trace of slow exits, and why their flights missed the schedule.
 - [window-restoration](window-restoration.md): Announcing a window to a silent server, and withdrawing only in surges of downloads.
 - [waking-streams](waking-streams.md): Why streams that wake together stalled or delayed chat, and why pages waited at a full exit.
+- [surges-without-withdrawal](surges-without-withdrawal.md): Why every request keeps its window, and how a surge's transfers share the line.
 - [busy-exit](busy-exit.md): Pages through a saturated exit, why its streams failed at 1 Gbit/s, its CPU time, its second worker, lookups and distant servers, and which window rules matter.
 - [window-helper](window-helper.md): The privileged process that withdraws a window.
 - [rising-limits](rising-limits.md): Why limits of servers and links stayed low after a fault, and how they return.
@@ -56,6 +57,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [priority](priority.md): The low-rate class and the progress floor. **Partly replaced** by [bulk-weights](bulk-weights.md).
 - [bulk-weights](bulk-weights.md): Pages, editors and video beside downloads.
 - [client-shares](client-shares.md): A fair share for each client of a guard.
+- [excess-marks](excess-marks.md): Shares at a middle, and why the marks do not reach an exit.
 - [cell-sizes](cell-sizes.md): Why there are two cell sizes.
 
 ## Streams and failover
@@ -68,6 +70,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [silent-relays](silent-relays.md): Using heartbeats to repair a double failure.
 - [late-hosts](late-hosts.md): Hosts that stall with their packets, and what amplified their lateness.
 - [stall-notices](stall-notices.md): Late and false teardowns under repeated faults.
+- [teardown-deadlines](teardown-deadlines.md): Dated deadlines instead of stall notices and probes.
 - [correlated-failures](correlated-failures.md): A third circuit in time, when the standby has failed with its primary.
 - [standbys](standbys.md): Ready standby circuits against building on demand.
 - [stream-resume](stream-resume.md): Exactly-once delivery across circuits.
