@@ -347,6 +347,20 @@ fn assert_survives_refusals_at_exit(is_role_removed: bool) {
     });
 }
 
+fn assert_learns_of_killed_exit(kill_far_end: fn(&Testnet, &ManifestEntry)) {
+    let testnet = Testnet::start_minimal();
+    let stream = testnet.open_stream(start_echo_server());
+    kill_far_end(&testnet, testnet.get_node("exit0"));
+    assert_is_reset_for_stopped_exit(&testnet, &stream);
+}
+
+fn assert_learns_of_killed_endpoint(kill_far_end: fn(&Testnet, &ManifestEntry)) {
+    let testnet = Testnet::start_with_endpoint(start_echo_server());
+    let stream = testnet.open_stream("service.finch:1");
+    kill_far_end(&testnet, &testnet.manifest.endpoints[0]);
+    assert_is_reset(&stream);
+}
+
 /// Pauses `far_end`, and kills it well after its links have timed out.
 fn kill_during_own_pause(testnet: &Testnet, far_end: &ManifestEntry) {
     wait_for_monitor_connection(far_end);
@@ -377,18 +391,12 @@ fn exit_has_a_monitor_connection_within_a_second_of_its_link() {
 
 #[test]
 fn client_learns_that_its_paused_exit_was_killed() {
-    let testnet = Testnet::start_minimal();
-    let stream = testnet.open_stream(start_echo_server());
-    kill_during_own_pause(&testnet, testnet.get_node("exit0"));
-    assert_is_reset_for_stopped_exit(&testnet, &stream);
+    assert_learns_of_killed_exit(kill_during_own_pause);
 }
 
 #[test]
 fn client_learns_that_its_paused_endpoint_was_killed() {
-    let testnet = Testnet::start_with_endpoint(start_echo_server());
-    let stream = testnet.open_stream("service.finch:1");
-    kill_during_own_pause(&testnet, &testnet.manifest.endpoints[0]);
-    assert_is_reset(&stream);
+    assert_learns_of_killed_endpoint(kill_during_own_pause);
 }
 
 #[test]
@@ -424,10 +432,7 @@ fn kill_during_client_pause(testnet: &Testnet, far_end: &ManifestEntry) {
 
 #[test]
 fn client_learns_that_its_exit_was_killed_during_its_pause() {
-    let testnet = Testnet::start_minimal();
-    let stream = testnet.open_stream(start_echo_server());
-    kill_during_client_pause(&testnet, testnet.get_node("exit0"));
-    assert_is_reset_for_stopped_exit(&testnet, &stream);
+    assert_learns_of_killed_exit(kill_during_client_pause);
 }
 
 #[test]
@@ -442,10 +447,7 @@ fn client_learns_that_its_former_exit_was_killed_during_its_pause() {
 
 #[test]
 fn client_learns_that_its_endpoint_was_killed_during_its_pause() {
-    let testnet = Testnet::start_with_endpoint(start_echo_server());
-    let stream = testnet.open_stream("service.finch:1");
-    kill_during_client_pause(&testnet, &testnet.manifest.endpoints[0]);
-    assert_is_reset(&stream);
+    assert_learns_of_killed_endpoint(kill_during_client_pause);
 }
 
 #[test]
