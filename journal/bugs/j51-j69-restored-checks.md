@@ -53,5 +53,6 @@ Three hold again. The others were set for first windows of 4 kB, which cut repli
 ## Fuzzing
 
 The engine's arbitrary peer drew raw tags below 16, so it never sent `Demote`, `Deactivate`, `Readmit`, `MiddleSilent`, `DeliveryRequest` or `Delivered`. It now sends them for its own circuits, and draws tags below 32.
+No target reached the scanners of a plain HTTP body; `http_body` does. The changed parsers ran for 100 s each and the engine for 300 s, without a sanitizer, and nothing failed.
 
 Cost: none for the daemon.

@@ -20,6 +20,8 @@ mod tasks;
 
 use finchway_client::descriptors;
 
+#[cfg(feature = "fuzzing")]
+pub use self::plain_http::fuzzing::scan_http_body;
 pub use self::{
     association::QUIC_PORT,
     control::ControlServer,

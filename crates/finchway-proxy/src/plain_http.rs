@@ -6,6 +6,8 @@
 mod body;
 mod connection;
 mod exchange;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod head;
 mod request_line;
 
