@@ -61,6 +61,17 @@ and receipts and answers from the other. No estimate can react within that time,
 No step reaches 50 ms, and the last two trade P4 for P3. We kept only the first, and only from 0.5 s after the write, so that a typist's second key is not affected.
 What remains needs a receiver that divides its downlink among low-rate links too, as it does among bulk ones.
 
+**The last two steps have since been adopted.** With [no withdrawn windows](surges-without-withdrawal.md), requests wait for the exit's line anyway, so their later arrival costs no promise. Sampled queues were at the guard's downlink, with up to 42 ms.
+
+| One binary, seeds 1 to 4 | Excess p99, ms |
+|---|--:|
+| Neither | 74 to 132 |
+| The rate is lowered when it is 1.5 times too high | 72 to 95 |
+| **And it exceeds the input twofold** | 35 to 46 |
+| And 1.5-fold, from 18% of the downlink instead of 25% | 32 to 54 |
+
+Six runs with fresh seeds on Linux 6.1 and the newest kernel had 34 to 58 ms, two of them above 50. Nine other scenarios showed no clear difference in two runs each. `wake-all` was not rerun.
+
 ## `exit-pages`: the page's turns waited
 
 On an idle exit, an object of 60 kB arrives within 15 ms. Beside the downloads it took 60 to 200 ms, although its weight was in the hundreds or thousands.
