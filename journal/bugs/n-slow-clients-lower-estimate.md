@@ -39,3 +39,17 @@ The pacer still holds other clients' chat, so the scenario's P3 and P4 stay expe
 
 Raising the bound to 64 links was tried. `many_clients_whose_downlinks_fill_together_do_not_limit_admission` still failed, and `one_link_that_hides_its_delay_outvotes_neither_many_links_nor_quiet_ones` broke.
 Only more traffic on an undelayed link can tell the two cases apart. [Such padding](../slowed-lines.md) made chat collapse on a line that had really slowed, so it was not kept.
+
+## A dozen clients, on real daemons
+
+`slow-clients:dozen` shows the open case with plain use. The guard of 100 Mbit/s takes the sum of twelve downlinks, 2.0 to 2.3 MB/s, for its saturated rate, and refuses a third client with `interactive_load`.
+We tried padding toward relays for 3 s after each such refusal. Virtual time on Linux 6.12.
+
+| Variant | Runs in which that client's streams failed | Chat's median in `gradual-chat:slowed`, ms; 45 without a collapse |
+|---|--:|---|
+| No padding | 2 of 2 | |
+| Padding | 4 of 4 | |
+| Padding that a waiting low-rate cell does not pause | 1 of 3 | 217, 113, 195 |
+
+The first padding changed nothing, presumably because the slow clients' cells always wait, and so pause it. The second refutes the false rate, but floods a FIFO that has really slowed, and was not kept.
+The next step is to pad only over links that bypass the queue, which no link does behind a FIFO. Behind fq_codel, that padding has a queue of its own.
