@@ -292,4 +292,6 @@ The table has chat's excess p99 in ms during the first 6 s of the crowd, in virt
 
 With 30% everywhere, the 40 downloads of `symmetric-relay` met 13 refusals at their middle, which waited up to 74 ms behind the first flights of the others. A crowd meets its guards first, so only they have the lower share.
 
+With four workers in every daemon, the whole crowd gave 63, 42 and 47 ms on three more seeds, and the first of them missed P3.
+
 **P5 is still missed**, by 10 to 50 ms. The late refusals lose that time on their way *to* the guard, in the first 0.3 s.
