@@ -14,12 +14,13 @@ From 5 to 20 s later they had 12 to 17% of their goodput, and repeated gaps of u
 | Every late receipt shrank it, although the cells had arrived together | The spacing of receipts gives a second rate, which can keep the window but not raise it |
 | Hop credit followed the kernel's minimum round trip, which stays for 300 s. Each circuit got about 46 kB per round trip | Credit follows the smoothed round trip once that is 200 ms higher |
 
-| Step | Goodput from 5 to 20 s, one real-time run each |
+| Step | Goodput from 5 to 20 s, in real time |
 |---|--:|
 | Before | 17% |
 | The first two fixes and the fourth | 19%, 16%; no gap over 1 s after the first 5 s |
 | Also the last two | 32%, with the endless drain |
 | Also the third | 71%, 39% |
+| The final code, two runs at a time on two cores each | 74%, 70%, 44%, 28%; two of them had further gaps of 1.1 to 1.2 s |
 
 **Wrong turns.** Growth without the limit of the earlier rate queued 2 to 3 s in the model. Ending the drain with up to 2 kB unconfirmed took those cells' queue for the route.
 A late receipt also no longer adds a cell to the window: at 12 kB/s that addition alone was a queue of 0.5 s, and an existing test then failed after an earlier drain.
