@@ -19,3 +19,17 @@ It read the diffs and ran none of the Rust tests. No test was deleted or newly i
 | The busy relays in `.ci/run` | A failed stream, a daemon's exit and a missing report now fail | Stricter. It runs in real time, so it depends on the host (J13) |
 
 After this review, `many_joins_stay_within_the_limit_and_disturb_no_stream_or_other_service` gained a check that the host's circuits beyond the admitted ones close again. It still does not reach their peak of twice the limit, and that addition had no independent review.
+
+## From 5387ec11 to fc03dbeb
+
+Another independent model read every changed test, checker and table. All are as strict, or went with their mechanism, except for these:
+
+| Test | Verdict |
+|---|---|
+| P4 of `used-wake`, and its twin in the window model | **Weaker**, and accepted as [a trade for data](../surges-without-withdrawal.md). The replacement `request-surge` at first let a stream wait for its first byte without a bound; it has one now |
+| `stream_progresses_within_a_second_when_its_last_guard_is_paused` | Deleted while its bug was open. `fault-last-guard:one-second` now shows that |
+| `next_request_does_not_pass_as_the_rest_of_a_body` | **Weaker.** The start of a request line that spans two reads may reach the previous server |
+| `backlog_for_a_server_is_bulk_although_its_cells_declare_a_low_rate` | Not comparable: its limit rose from 8,000 to 12,000 with another workload, since its predecessor had passed without the fix |
+| `teardown.max_ms` of `fault-random-moves` | No longer an expected failure, and not required either, so it is only printed |
+| `longer-client-route:single` | Lost its own goodput target. CI does not run it |
+| The check of a drain's recovery | [Incomplete](n-drain-stall-unchecked.md), and repaired by this model, so that repair has had no review |

@@ -56,3 +56,13 @@ The engine's arbitrary peer drew raw tags below 16, so it never sent `Demote`, `
 No target reached the scanners of a plain HTTP body; `http_body` does. The changed parsers ran for 100 s each and the engine for 300 s, without a sanitizer, and nothing failed.
 
 Cost: none for the daemon.
+
+## Not restored
+
+| Id | What CI still lacks | Why |
+|---|---|---|
+| J51, J60 | `service-faults` at its full length, with P4, or with several workers | One run each with 2, 4 and 16 workers passed every check, but took 3 to 5 minutes on shared cores. Its recovery took up to 8.8 s in CI, which is now an expected failure |
+| J53 | Most of the listed scenarios | `download-then-reset` (3.6 s against 1) and `large-object` (4.6 s against 4) failed in one run each. The others were not run |
+| J60, J64 | Chat's 1 s in `upgrade`, the goodput of `regional-exit`, P4 of `service-short-transfers` | The margins are too thin: 824 ms, 2.97 Mbit/s against 2.8, and a first byte after 817 ms |
+| J68 | Running the fuzz targets, and a second seed | Not tried. CI has smaller forms of `rolling-restart` and `failover-endpoint` |
+| J65, J69 | | Not tried |
