@@ -1,4 +1,4 @@
-# An exit admitted chat until its CPU quota was used up
+# An exit admitted chat until its CPU quota was used up (open)
 
 **Found by** tests of exits that were short of CPU time. `cpu-quota-chat` shows it in real time: 600 sessions open within 25 s at an exit with a tenth of a core.
 
@@ -19,3 +19,8 @@ With 0.2 s, the debt of an ordinary round of bulk refused users beside ten chats
 Cost: such a node admits about a third as many sessions.
 
 **Open.** Admitted sessions can still become busier. And a host that withholds CPU time without a quota shows that only as lag: a refusal then waits for the same CPU.
+
+**Reverted, so the bug is open.** An independent test showed that one client's plain bulk then made such a relay refuse other users: 39 of 64 opens failed with two workers, and 22 of 60 and 17 of 64 with one, against none before.
+The timer measured how long one worker had found a debt, not how long no bulk had been written. Each worker charges the whole process's time to its own bucket, and reading uploads keeps a debt too.
+Excluding other users is worse than slow chat under a tiny quota. A next attempt should reset the timer whenever any worker writes bulk beyond the floor, or require a matching low-rate load.
+The code is in the commit "Refuse new circuits once a CPU quota leaves no time for bulk". Its two tests went with it, and the scenario stays.

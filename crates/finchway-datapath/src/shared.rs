@@ -41,8 +41,6 @@ pub struct Load {
     pub lacks_stream_memory: bool,
     /// The smoothed lateness of the slowest worker's timer.
     pub event_loop_lag: Duration,
-    /// For how long the CPU quota has left no time for bulk.
-    pub bulk_deferral: Duration,
     /// Bytes per second written for low-rate circuits, averaged over about a second.
     pub interactive_rate: u64,
     /// The same if each open circuit had the mean rate of the last few seconds.
@@ -183,7 +181,6 @@ impl Shared {
         for statistics in &self.statistics {
             let statistics = statistics.lock();
             load.event_loop_lag = load.event_loop_lag.max(statistics.event_loop_lag);
-            load.bulk_deferral = load.bulk_deferral.max(statistics.bulk_deferral);
             load.stream_count += statistics.stream_count as usize;
             load.interactive_rate += statistics.interactive_rate as u64;
             load.sustained_interactive_rate += statistics.sustained_interactive_rate as u64;

@@ -58,8 +58,6 @@ pub struct Statistics {
     pub excess_rate: f64,
     pub(crate) unmetered_excess_bytes: usize,
     pub event_loop_lag: Duration,
-    /// For how long the CPU quota has left no time for bulk.
-    pub bulk_deferral: Duration,
 }
 
 impl Statistics {

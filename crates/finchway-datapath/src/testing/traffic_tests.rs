@@ -261,30 +261,13 @@ fn transfer_progresses_each_second_among_short_requests_on_its_circuit() {
 }
 
 #[test]
-fn load_shows_for_how_long_bulk_has_been_deferred_without_a_break() {
-    let mut case = Case::new(&mut Choices(&[]));
-    let durations = [2000, 2000, 0].map(|round_count| {
-        let now = case.network.now;
-        for worker in &mut case.network.nodes[EXIT].workers {
-            (worker.engine).defer_bulk(now + round_count * ROUND_DURATION, now);
-        }
-        run_rounds(&mut case, 1000);
-        let load = case.network.nodes[EXIT].shared.get_load();
-        load.bulk_deferral
-            .div_duration_f64(1000 * ROUND_DURATION)
-            .round()
-    });
-    assert_eq!(durations, [1.0, 2.0, 0.0]);
-}
-
-#[test]
 fn deferred_bulk_keeps_the_floor_and_delays_no_low_rate_stream() {
     const BYTE_COUNT: usize = 1 << 20;
 
     let mut case = Case::new(&mut Choices(&[]));
     let resume_at = case.network.now + 4000 * ROUND_DURATION;
     for worker in &mut case.network.nodes[EXIT - 1].workers {
-        worker.engine.defer_bulk(resume_at, case.network.now);
+        worker.engine.defer_bulk(resume_at);
     }
     let sizes = [(1, 10_000), (1, BYTE_COUNT)];
     case.client.open_stream(&mut case.network, EXIT, sizes[0]);

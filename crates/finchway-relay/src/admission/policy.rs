@@ -67,11 +67,6 @@ const CROWD_LOW_RATE_PERCENT: u64 = 28;
 /// A cell waits for about one event loop iteration to be read and for another to be written.
 const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(25);
 
-/// If a CPU quota leaves no time for bulk for this long, low-rate traffic has nearly used it up. The lag
-/// of the event loop shows that only once the kernel stops the process, and admitted chat has gained 0.2 s.
-const MAX_BULK_DEFERRAL: Duration = Duration::from_millis(600);
-const MAX_LASTING_BULK_DEFERRAL: Duration = Duration::from_millis(1200);
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RequestClass {
     Circuit(CircuitRequest),
@@ -565,13 +560,11 @@ pub fn find_overload(capacity: &Capacity, usage: &Usage) -> Option<RefusalReason
         .saturating_sub(start_count as u64 * START_BYTES);
     if usage.descriptors.get_used_count() >= capacity.max_descriptors {
         Some(RefusalReason::Descriptors)
-    } else if load.bulk_deferral > MAX_LASTING_BULK_DEFERRAL {
-        Some(RefusalReason::InteractiveLoad)
     } else if load.event_loop_lag > MAX_EVENT_LOOP_LAG {
         Some(RefusalReason::EventLoopLag)
     } else if lasting_rate > max_lasting_rate {
         Some(RefusalReason::InteractiveLoad)
-    } else if load.interactive_rate > max_rate || load.bulk_deferral > MAX_BULK_DEFERRAL {
+    } else if load.interactive_rate > max_rate {
         Some(RefusalReason::InteractiveBurst)
     } else {
         None

@@ -622,19 +622,6 @@ fn first_queue_of_a_slowed_line_limits_the_low_rate_load_of_new_users() {
 }
 
 #[test]
-fn a_cpu_quota_that_leaves_no_time_for_bulk_refuses_new_users() {
-    for (millis, expected) in [
-        (50, None),
-        (900, Some(InteractiveBurst)),
-        (3000, Some(InteractiveLoad)),
-    ] {
-        let mut node = Node::new();
-        node.load.bulk_deferral = Duration::from_millis(millis);
-        assert_eq!(node.find_circuit_refusal(Normal), expected);
-    }
-}
-
-#[test]
 fn lag_and_descriptors_have_their_own_reasons() {
     let mut node = Node::new();
     node.load.event_loop_lag = Duration::from_millis(30);
