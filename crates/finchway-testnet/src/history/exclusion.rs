@@ -59,7 +59,8 @@ pub fn exclude_periods(
 /// and times only the longest such part of it.
 fn clip_exchange(exchange: &mut Exchange, excluded: &[Range<Duration>]) -> bool {
     let end_time = exchange.timing.map_or(NEVER, |timing| timing.end_time);
-    let get_duration = |part: &Range<Duration>| part.end - part.start;
+    let start_time = (exchange.timing).map_or(exchange.scheduled_time, |timing| timing.start_time);
+    let get_duration = |part: &Range<Duration>| part.end.saturating_sub(part.start.max(start_time));
     let parts = subtract_periods(exchange.scheduled_time..end_time, excluded).into_iter();
     let part = parts
         .filter(|part| {
@@ -88,4 +89,28 @@ fn subtract_periods(period: Range<Duration>, excluded: &[Range<Duration>]) -> Ve
         });
         halves.filter(|half| !half.is_empty()).collect()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::records::ExchangeTiming;
+
+    #[test]
+    fn time_before_the_start_of_an_exchange_hides_no_later_wait() {
+        let to_time = Duration::from_millis;
+        let mut exchange = Exchange {
+            flow_index: 0,
+            scheduled_time: to_time(0),
+            timing: Some(ExchangeTiming {
+                start_time: to_time(2500),
+                first_byte_time: to_time(3400),
+                end_time: to_time(3400),
+            }),
+        };
+        let excluded = to_time(2000)..to_time(3000);
+        assert!(clip_exchange(&mut exchange, &[excluded]));
+        let timing = exchange.timing.unwrap();
+        assert_eq!(timing.end_time - timing.start_time, to_time(400));
+    }
 }
