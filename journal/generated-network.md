@@ -66,6 +66,21 @@ So we suspected a regression, and repeated the steady case with six seeds from 7
 
 One build varies by 10 to 15 ms between seeds, so two runs cannot show a difference of 5.
 
+With 20% cut off, after the repairs of teardowns and admission, on seeds 801 to 803 (all valid):
+
+| | 0.4.0 | `3ec7fff6` |
+|---|---|---|
+| Stall p50 | 485, 419, 440 | 415, 411, 367 |
+| p90 | 1,350, 1,182, 1,231 | 1,061, 1,115, 715 |
+| p99 | 2,267, 2,355, 2,103 | 2,428, 1,807, 1,291 |
+| Last | 2,268, 3,584, 5,980 | 6,370, 1,899, 1,812 |
+| Added p99 in the first 15 s | 44, 45, 38 | 29, 55, 52 |
+| Refusals | 237, 375, 369 | 557, 506, 690 |
+| Longest gap of a download | 995, 890, 873 | 892, 803, 2,533 |
+| Downloads, Mbit/s | 60, 60, 60 | 60, 62, 57 |
+
+Those stalls are longer than the 1,541 and 984 above, on other seeds. We have not told the seeds' effect from that of the later changes. The gap of 2.5 s is not traced; that run's host withheld the most CPU time.
+
 **What stands in the way now.** A stall waits 0.85 s for a heartbeat, and then for a build over new links ([silent relays](silent-relays.md)). A download's first window queues for about 18 ms at a slow exit, and a smaller one cuts replies.
 The measurement needs more probes, or more runs, to resolve 5 ms.
 
